@@ -188,7 +188,8 @@ An independent tester found the changes in this table as strict as before, and a
 | Test | Change | Reason |
 |---|---|---|
 | `TestPredecessorOfALostAdoptedStoreStaysOrphanedInTheNextGeneration` | If the former holder has become a witness, it requires the intact orphan on the peer that the kept record names. | It failed 80 of 200 seeds: the recovery recruited that holder, which then had to hand the copy off. All 200 pass now. An independent tester judged it about as strict, and asked for the check that the witness has no copy, which was added. |
-| `TestKnownIssueStoresOverfillBesideFewLargeQuotas`, `TestKnownIssueReleasedWitnessIsUnreachableFromTheHolder` | Their unchanged cases must pass, as `TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas` and `TestGroupReleasesASecondWitnessIfTheFirstBecomesUnreachable`. | Both are fixed. That tester judged them stricter, but the limit of 75% in `fillUnequalQuotas` loose; it is unchanged. |
+| `TestKnownIssueStoresOverfillBesideFewLargeQuotas`, `TestKnownIssueReleasedWitnessIsUnreachableFromTheHolder` | Their unchanged cases must pass, as `TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas` and `TestGroupReleasesASecondWitnessIfTheFirstBecomesUnreachable`. | Both are fixed. That tester judged them stricter, but the limit of 75% in `fillUnequalQuotas` loose; it is now 73%. |
+
 ## Changed with the label checksum and the withdrawal of marks
 
 | Test | Change | Verdict |
@@ -214,9 +215,21 @@ An independent tester found `TestRcloneNeitherDeletesNorReadsAfterAFailedHead` s
 ## Mutations that history IDs mask
 
 **After a failure.** History IDs now also prevent the losses of three mutations of the recovery, so `TestMutationsAreCaught` no longer caught those. The mutated rules still protect the copies of earlier releases.
-These three therefore run without the evidence of a fork that history IDs and a stopped group give, and the failing seed must pass with only that removal. Nobody else has judged this change.
+These three therefore run without the evidence of a fork that history IDs and a stopped group give, and the failing seed must pass with only that removal.
+
+An independent reader judged that **weaker**. Each mutation was still caught for its own reason, but a defect of one of those rules that shows only under other seeds passed, because history IDs hide it from the ordinary run.
+All 2,000 seeds must now pass with only that removal, against 1,000 before history IDs. Two mutations of one file, of which the overlay kept only the last, now fail the test.
 
 ## A setting beside killed witnesses of group 0
 
-**After a failure.** The promise checker aborted when `settings set` exited with 4, while three of its peers were off, all witnesses of group 0. That one call now accepts the documented code `incomplete`.
-It is slightly weaker, because it does not check that those witnesses are off. Nobody else has judged this change.
+**After a failure.** The promise checker aborted when `settings set` exited with 4, while three of its peers were off, all witnesses of group 0. That one call then accepted any error with the documented code `incomplete`.
+
+An independent reader judged that **weaker** in two ways: it did not check that those witnesses were off, and it skipped the check that the order is on three disks.
+The checker now accepts exit code 4 with that code only if it has itself killed at least half of the unretired voters of group 0, and still checks the disks. The former check demanded a confirmation that the product rightly refuses.
+
+## Judged with those two
+
+| Test | Change | Verdict of an independent reader |
+|---|---|---|
+| `TestEmptiedPeerIsSafeAfterItsRevocationAndARecovery` | Its body became `evacuateEmptiedRevokedPeer`, which a second test shares. | As strict: the same steps, flags, exit codes and timeout. |
+| `fillUnequalQuotas` | Stores may fill 73% of the storage, not 75%. | Stricter. Its five cases filled 66.3 to 71.8% under six seeds each, so the limit cannot be the nominal two thirds. |

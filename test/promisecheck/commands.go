@@ -48,6 +48,13 @@ func (c commandResult) getFailure() error {
 	return fmt.Errorf("exit code %d: %s %s", c.exitCode, getTail(c.stdout), getTail(c.stderr))
 }
 
+// decodeReport sets the fields of report that stdout or stderr has. One has the result or the error, and the other the error or nothing.
+func (c commandResult) decodeReport(report any) {
+	for _, output := range [][]byte{c.stdout, c.stderr} {
+		_ = json.Unmarshal(output, report)
+	}
+}
+
 // queryRows runs a command that must succeed, and decodes its JSON Lines.
 func queryRows[Row any](ctx context.Context, e *experiment, arguments ...string) ([]Row, error) {
 	result := e.runCommand(ctx, nil, arguments...)

@@ -40,13 +40,38 @@ func (e *experiment) recordOrder(ctx context.Context, order confirmedOrder, peer
 	return errors.Join(err, sendSignal(peers, testbed.ResumeSignal))
 }
 
-// giveOrder runs a command that must succeed. No fault may be in progress.
+// giveOrder runs a command that must succeed, unless isUnconfirmedSetting explains its failure. No fault but a kill may be in progress.
 func (e *experiment) giveOrder(ctx context.Context, hasOrder orderMatcher, arguments ...string) error {
 	peers := e.listRunningPeers()
-	if err := e.runCommand(ctx, nil, arguments...).getFailure(); err != nil {
-		return fmt.Errorf("custody %q: %w", arguments, err)
+	if result := e.runCommand(ctx, nil, arguments...); result.exitCode != 0 {
+		if arguments[0] != "settings" || !e.isUnconfirmedSetting(ctx, result) {
+			return fmt.Errorf("custody %q: %w", arguments, result.getFailure())
+		}
+		e.printProgress("a setting is unconfirmed, because at least half of the witnesses of group 0 are killed")
 	}
 	return e.recordOrder(ctx, confirmedOrder{Command: arguments[0]}, peers, hasOrder)
+}
+
+// isUnconfirmedSetting reports whether result has the code "incomplete", and at most half of the unretired voters of group 0 are running.
+// The setting must then still be durable on minOrderCopyCount peers.
+func (e *experiment) isUnconfirmedSetting(ctx context.Context, result commandResult) bool {
+	var report struct{ Error struct{ Code string } }
+	if result.decodeReport(&report); result.exitCode != 4 || report.Error.Code != "incomplete" {
+		return false
+	}
+	groups, err := queryRows[groupReport](ctx, e, "groups", "--reply-timeout", "2s")
+	if err != nil {
+		return false
+	}
+	var voterCount, killedCount int
+	for _, id := range groups[0].Witnesses {
+		if peer := e.archive.FindPeer(id); !e.isRetired(peer) {
+			if voterCount++; !peer.IsRunning() {
+				killedCount++
+			}
+		}
+	}
+	return killedCount > 0 && 2*killedCount >= voterCount
 }
 
 func (e *experiment) listRunningPeers() []*testbed.Peer {

@@ -2,13 +2,11 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -132,8 +130,7 @@ func (p *recoveryPhase) killBusiestHolder(ctx context.Context, names []string, w
 
 // destroyMajority erases the witness logs under load, and keeps the copies. Other groups of those peers may lose their majority too.
 func (p *recoveryPhase) destroyMajority(ctx context.Context, workers []*worker) error {
-	// The peers that this phase has killed may be most witnesses of group 0. The setting then applies without a confirmation.
-	if err := p.setRotation(ctx, "on"); err != nil && !strings.Contains(err.Error(), `"code":"incomplete"`) {
+	if err := p.setRotation(ctx, "on"); err != nil {
 		return err
 	}
 	var steps []func(context.Context)
@@ -272,9 +269,7 @@ func (e *experiment) recoverGroup(ctx context.Context, group client.GroupID) rec
 	run := recoveryRun{Group: group, interval: interval{Start: e.history.getNow()}}
 	result := e.runCommand(ctx, nil, "recover-group", fmt.Sprint(group), "--accept-lost-writes", "--reply-timeout", "1s")
 	run.End, run.ExitCode, run.IsInterrupted = e.history.getNow(), result.exitCode, result.exitCode == -1 && ctx.Err() != nil
-	for _, output := range [][]byte{result.stdout, result.stderr} {
-		_ = json.Unmarshal(output, &run) // One has the report or the error, and the other the error or nothing.
-	}
+	result.decodeReport(&run)
 	appendTo(e.history, &e.history.RecoveryRuns, run)
 	return run
 }

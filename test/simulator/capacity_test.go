@@ -232,8 +232,8 @@ func (c *cluster) fillUnequalQuotas(largeCount int, largeQuota, smallQuota int64
 	}
 	storedShare := float64(len(c.oracle.objects)*documentSize) / float64(totalQuota)
 	c.assertTrue(storedShare > 0.6, "stores filled %.2f of the storage, expected over 0.6", storedShare)
-	if storedShare > 0.75 {
-		return fmt.Errorf("stores filled %.2f of the storage, expected at most 0.75", storedShare)
+	if storedShare > 0.73 {
+		return fmt.Errorf("stores filled %.2f of the storage, expected at most 0.73", storedShare)
 	}
 	var evacuating []*host
 	for hosts := range slices.Chunk(c.hosts, 6) {

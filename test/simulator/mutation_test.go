@@ -35,6 +35,9 @@ func writeCombinedOverlay(t *testing.T, applied ...mutation) string {
 	for _, m := range applied {
 		testassert.RequireNoError(t, json.Unmarshal(testassert.RequireValue(os.ReadFile(m.writeOverlay(t))), &overlay))
 	}
+	if len(overlay.Replace) != len(applied) {
+		t.Fatalf("%d mutations replace %d files, expected one file each", len(applied), len(overlay.Replace))
+	}
 	path := filepath.Join(t.TempDir(), "overlay.json")
 	testassert.RequireNoError(t, os.WriteFile(path, testassert.RequireValue(json.Marshal(overlay)), 0o600))
 	return path
@@ -627,12 +630,14 @@ func TestMutationsAreCaught(t *testing.T) {
 			if tests == "" {
 				tests = "TestSeeds"
 			}
-			applied := []mutation{m}
-			if m.ignoresHistoryIDs {
-				applied = append(applied, withoutHistoryIDs...)
+			newTestCommand := func(applied ...mutation) *exec.Cmd {
+				if m.ignoresHistoryIDs {
+					applied = append(applied, withoutHistoryIDs...)
+				}
+				return exec.CommandContext(t.Context(),
+					"go", "test", "-overlay", writeCombinedOverlay(t, applied...), "-vet=off", ".", "-run", tests, "-seed-count", "2000")
 			}
-			output, err := exec.CommandContext(t.Context(),
-				"go", "test", "-overlay", writeCombinedOverlay(t, applied...), "-vet=off", ".", "-run", tests, "-seed-count", "2000").CombinedOutput()
+			output, err := newTestCommand(m).CombinedOutput()
 			failure := failurePattern.FindSubmatch(output)
 			if err == nil || failure == nil {
 				t.Fatalf("%s did not catch the bug: exit error %v, output:\n%s", tests, err, output)
@@ -640,8 +645,7 @@ func TestMutationsAreCaught(t *testing.T) {
 			// This executable has no mutation.
 			baseline := exec.CommandContext(t.Context(), os.Args[0], "-test.run", tests, "-first-seed", string(failure[1]), "-seed-count", "1")
 			if m.ignoresHistoryIDs {
-				baseline = exec.CommandContext(t.Context(),
-					"go", "test", "-overlay", writeCombinedOverlay(t, withoutHistoryIDs...), "-vet=off", ".", "-run", tests, "-first-seed", string(failure[1]), "-seed-count", "1")
+				baseline = newTestCommand() // Every seed runs, because history IDs hide a defect of this rule from the ordinary run.
 			}
 			if output, err := baseline.CombinedOutput(); err != nil {
 				t.Fatalf("%s fails without the mutation too: exit error %v, output:\n%s", tests, err, output)
