@@ -374,6 +374,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A volunteer whose spare awaited a verification was told to have a recovery finished](bug-retained-spare-advises-a-recovery.md)
 - [A returning holder made every listing fail](bug-returning-holder-fails-listings.md)
 - [`revoke --peers --force` also revoked the peer that had taken over an address](bug-revoke-address-names-successor.md)
+- [`revoke` ended a running salvage, and `salvage` undid `revoke --force`](bug-revoke-and-salvage-undo-each-other.md)
 - [`revoke` without `--force` gave up the documents of a running peer](bug-revoke-races-a-new-holder.md)
 - [A revoked reader cost a peer 1 GB with each message](bug-revoked-client-exhausts-memory.md)
 - [A peer that knew of its revocation wiped on a late answer of revoked witnesses](bug-revoked-peer-obeys-late-status.md)

@@ -172,20 +172,62 @@ func TestSalvageNeedsTheFinalReportBesideAnAbsentHolderWithAFaultyDisk(t *testin
 	expectOutputText(t, cluster.RunCommand("salvage", source.ID.String(), "--timeout", "30s").ExpectExitCode(4).Stderr, "on a faulty disk")
 }
 
+// pushSalvageOrder sends an order to every running peer.
+func pushSalvageOrder(t *testing.T, cluster *testcluster.Cluster, serial uint64, source, receiver protocol.PeerID) {
+	key := testassert.RequireValue(testassert.RequireValue(profile.Load(cluster.GetAdminProfilePath())).GetOrderSigningKey())
+	order := directory.SignOrder(key, protocol.Order{Serial: serial, Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{source, receiver}})
+	for _, peer := range cluster.GetPeers() {
+		if peer.IsRunning() {
+			testassert.RequireValue(session.Call[*protocol.Done](t.Context(), cluster.Admin.GetSession(), peer.ID, &protocol.DirectoryEntries{Orders: []protocol.SignedOrder{order}}))
+		}
+	}
+}
+
 func TestRevokeEndsAnInterruptedSalvage(t *testing.T) {
 	t.Parallel()
 	cluster, source := startWithEmptyPeer(t)
 	killAndRevokePeers(cluster, source)
-	key := testassert.RequireValue(testassert.RequireValue(profile.Load(cluster.GetAdminProfilePath())).GetOrderSigningKey())
-	order := directory.SignOrder(key, protocol.Order{Serial: 1, Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{source.ID, cluster.GetWitnesses(0)[0].ID}})
-	for _, peer := range cluster.GetPeers() {
-		if peer != source {
-			testassert.RequireValue(session.Call[*protocol.Done](t.Context(), cluster.Admin.GetSession(), peer.ID, &protocol.DirectoryEntries{Orders: []protocol.SignedOrder{order}}))
-		}
-	}
+	pushSalvageOrder(t, cluster, 1, source.ID, cluster.GetWitnesses(0)[0].ID)
 	receiver := waitForSalvageReceiver(cluster, source, 0)
 	cluster.RunCommand("revoke", source.ID.String(), "--force").ExpectExitCode(0)
 	if actual := waitForSalvageReceiver(cluster, source, receiver); actual != 0 {
 		t.Errorf("the revoked peer may still contact %s", actual)
 	}
+}
+
+// startBlockedSalvage returns a running salvage command whose source is stopped, and its receiver.
+func startBlockedSalvage(t *testing.T) (cluster *testcluster.Cluster, command *testcluster.Command, source, receiver *testcluster.Peer) {
+	cluster, source, _, _ = startWithRevokedHolder(t)
+	command = cluster.NewCommand("salvage", source.ID.String(), "--timeout", "90s")
+	testassert.RequireNoError(t, command.Start())
+	return cluster, command, source, cluster.GetPeer(waitForSalvageReceiver(cluster, source, 0))
+}
+
+func TestUnforcedRevokeDoesNotEndASalvage(t *testing.T) {
+	t.Parallel()
+	cluster, command, source, _ := startBlockedSalvage(t)
+	cluster.RunCommand("revoke", source.ID.String()).ExpectExitCode(0)
+	cluster.StartPeer(source)
+	command.WaitForOutput().ExpectExitCode(0)
+}
+
+func TestEndedSalvageReplacesNoReceiver(t *testing.T) {
+	t.Parallel()
+	cluster, command, source, receiver := startBlockedSalvage(t)
+	cluster.RunCommand("revoke", source.ID.String(), "--force").ExpectExitCode(0)
+	receiver.Kill()
+	expectOutputText(t, command.WaitForOutput().ExpectExitCode(1).Stderr, "has ended the salvage")
+	if actual := waitForSalvageReceiver(cluster, source, receiver.ID); actual != 0 {
+		t.Errorf("the revoked peer may still contact %s", actual)
+	}
+}
+
+func TestDelayedEndOfASalvageOutranksTheReplacementOfItsReceiver(t *testing.T) {
+	t.Parallel()
+	cluster, command, source, receiver := startBlockedSalvage(t)
+	receiver.Kill()
+	serial := uint64(protocol.NewTimestamp(time.Now().Add(time.Second)))
+	waitForSalvageReceiver(cluster, source, receiver.ID)
+	pushSalvageOrder(t, cluster, serial, source.ID, 0)
+	expectOutputText(t, command.WaitForOutput().ExpectExitCode(1).Stderr, "has ended the salvage")
 }

@@ -87,8 +87,10 @@ func (a *Admin) RevokeIDs(ctx context.Context, options RevokeOptions, ids ...pro
 	if err := a.publishInBatches(ctx, protocol.Order{Kind: protocol.OrderRevoke, Peers: others}); err != nil {
 		return nil, err
 	}
-	if err := a.endSalvages(ctx, others); err != nil {
-		return nil, err
+	if options.Mode == RevokeForced {
+		if err := a.endSalvages(ctx, others); err != nil {
+			return nil, err
+		}
 	}
 	if uncheckedErr != nil && len(others) > 0 {
 		uncheckedErr = fmt.Errorf("%w. Every ID that is not an administrator's is revoked", uncheckedErr)

@@ -52,7 +52,7 @@ func (a *Admin) SalvagePeer(ctx context.Context, source, receiver protocol.PeerI
 	return result, a.countRemainingRecords(ctx, &result)
 }
 
-// endSalvages withdraws the access of each of sources whose salvage has outlived its command.
+// endSalvages withdraws the access of each of sources that has a salvage. Its command fails if it is still running.
 func (a *Admin) endSalvages(ctx context.Context, sources []protocol.PeerID) error {
 	for _, source := range sources {
 		if readTable(a, func(table *directory.Table) bool { return table.GetSalvage(source).Receiver != 0 }) {
@@ -80,12 +80,28 @@ func (a *Admin) countRemainingRecords(ctx context.Context, result *SalvageResult
 }
 
 func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayReplaceReceiver bool) error {
-	getSerial := func(table *directory.Table) uint64 { return table.GetSalvage(result.ID).Serial }
-	serial, progressTime, receiverFault := readTable(a, getSerial), time.Now(), ""
+	serial := readTable(a, func(table *directory.Table) uint64 { return table.GetSalvage(result.ID).Serial })
+	progressTime, receiverFault := time.Now(), ""
 	var formerReceivers []protocol.PeerID
 	obstacle, isAdopted := "has not reported to the receiver, so check that it runs", map[protocol.CopyRef]bool{}
 	var lastSentCount uint64
+	// applyNewestOrder also adopts the order of another command.
+	applyNewestOrder := func() error {
+		order := readTable(a, func(table *directory.Table) directory.Salvage { return table.GetSalvage(result.ID) })
+		if order.Receiver == 0 {
+			return protocol.NewError(protocol.CodeDenied, "another command, such as 'custody revoke --force', has ended the salvage of peer %s: repeat this one to resume it", result.ID)
+		}
+		if serial = order.Serial; order.Receiver != result.Receiver {
+			formerReceivers = append(formerReceivers, result.Receiver)
+			result.Receiver, lastSentCount, receiverFault = order.Receiver, 0, ""
+		}
+		return nil
+	}
 	checkReceiver := func() error {
+		_ = a.RefreshDirectory(ctx) // The next check repeats it.
+		if err := applyNewestOrder(); err != nil {
+			return err
+		}
 		if receiverFault = a.describeReceiverFault(ctx, result.ID, result.Receiver); receiverFault == "" || !mayReplaceReceiver {
 			return nil
 		}
@@ -97,10 +113,11 @@ func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayRepl
 		if successor == 0 {
 			return nil
 		}
-		err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{result.ID, successor}})
-		formerReceivers = append(formerReceivers, result.Receiver)
-		result.Receiver, serial, lastSentCount, receiverFault = successor, readTable(a, getSerial), 0, ""
-		return err
+		// A serial from the clock would outrank an order that has ended the salvage and has not yet arrived.
+		if err := a.publishOrder(ctx, protocol.Order{Serial: serial + 1, Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{result.ID, successor}}); err != nil {
+			return err
+		}
+		return applyNewestOrder()
 	}
 	err := pollUntil(ctx, func() (isDone bool, _ error) {
 		if time.Since(progressTime) >= salvageStallTimeout {
