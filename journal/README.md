@@ -477,6 +477,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [One timestamp broke every JSON listing](bug-timestamp-breaks-listing.md)
 - [A power failure withdrew a confirmed danger report](bug-torn-state-clears-danger.md)
 - [Tree commands ran for hours on a dead link](bug-tree-commands-ignore-timeout.md)
+- [Beside a group without a majority, `status` counted on-time documents as overdue](bug-unavailable-group-makes-others-overdue.md)
 - [The retry of an undecided put was refused, together with its batch](bug-undecided-key-is-refused.md)
 - [With unequal quotas, stores used the room that an evacuation needs](bug-unequal-quotas-lose-reserve.md)
 - [A recovery during an upgrade kept deleted documents](bug-unknown-history-keeps-deleted-copies.md)

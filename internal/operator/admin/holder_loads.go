@@ -54,8 +54,13 @@ func (s *Survey) addHolderLoads(loads map[protocol.PeerID]holderLoad) {
 		if peer.deniesOverdue {
 			peer.OverdueCount -= min(load.unchangedOverdueCount, load.overdueCount)
 		}
-		unrecordedCount := max(peer.reportedCopyCount-(load.objectCount-load.damagedCount), 0)
-		peer.OverdueCount = max(peer.OverdueCount, min(peer.minOverdueCount+max(peer.blockedOverdueCount-unrecordedCount, 0), load.objectCount))
+		admittedCount := peer.minOverdueCount
+		// In a partial survey the blocked copies may be those of a group whose records are not in load.
+		if !s.Status.IsPartial {
+			unrecordedCount := max(peer.reportedCopyCount-(load.objectCount-load.damagedCount), 0)
+			admittedCount += max(peer.blockedOverdueCount-unrecordedCount, 0)
+		}
+		peer.OverdueCount = max(peer.OverdueCount, min(admittedCount, load.objectCount))
 		s.Status.OverdueCount += peer.OverdueCount - load.overdueCount
 		switch {
 		case peer.IsReachable || peer.isUnpolled:

@@ -128,3 +128,12 @@ func TestCutOffHolderAddsOnlyOverdueCopiesThatMustBeRecorded(t *testing.T) {
 		}
 	}
 }
+
+func TestCopiesOfAnUnavailableGroupMakeNoOtherDocumentOverdue(t *testing.T) {
+	// The holder reported 3 old copies of the unavailable group, and received 2 of another before that group was asked.
+	survey := Survey{Status: Status{IsPartial: true}, Peers: []Peer{{ID: 1, IsReachable: true, blockedOverdueCount: 3, reportedCopyCount: 3}}}
+	survey.addHolderLoads(map[protocol.PeerID]holderLoad{1: {objectCount: 2}})
+	if count := survey.Status.OverdueCount; count != 0 {
+		t.Errorf("%d documents are overdue, expected 0", count)
+	}
+}
