@@ -7,6 +7,7 @@
 - **Result:** Both runs at 256 kbit/s were healthy. At 128 kbit/s one was, and the other missed 2 groups: a lost reply still looks like an outage, and the verdict's next step is to check the connection.
 - **Second fix:** In further runs at 128 kbit/s, 5 of 7 reported over 800 groups. The replies to calls that had timed out still filled the link, so the repetition got none and ended.
   The sweep now first pings the leaders that have answered, which waits for those replies. It also repeats until a repetition gets no reply. All 8 runs were then healthy, in about a minute each.
-- **Cost:** On such a link a real outage takes further timeouts.
-- **Still open:** The second fix fails beside a large outage. With 308 groups down, two runs at 128 kbit/s reported 567 and 854. Silent groups can occupy every call of a repetition, which then ends.
-- **Test:** `TestKnownIssueSweepOnACongestedLinkOverstatesAnOutage`, `TestSweepRepeatsOnlyCallsThatFailedOnACongestedLink`, `TestSweepCompletesBehindLateAndLostReplies`.
+- **Third fix:** Beside a large outage, silent groups occupied every call of a repetition, which then ended. A repetition now calls every target. Its window doubles for each quarter of a timeout without a reply,
+  because such calls do not load the link, and shrinks only after a congested pass. With 374 of 1,024 groups down, three runs at 128 kbit/s each reported 374, in 52 to 55 s. Alternating runs without it reported 700, 568 and 617.
+- **Cost:** On such a link a real outage takes further timeouts, in at most five repetitions.
+- **Test:** `TestSweepOnACongestedLinkDoesNotOverstateAnOutage`, `TestSweepRepeatsOnlyCallsThatFailedOnACongestedLink`, `TestSweepCompletesBehindLateAndLostReplies`.

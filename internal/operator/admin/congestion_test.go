@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -79,7 +78,7 @@ func TestSweepCompletesBehindLateAndLostReplies(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSweepOnACongestedLinkOverstatesAnOutage(t *testing.T) {
+func TestSweepOnACongestedLinkDoesNotOverstateAnOutage(t *testing.T) {
 	const targetCount, silentCount, replyTimeout = 1024, 200, 6 * time.Second
 	var replyCount atomic.Int64
 	synctest.Test(t, func(t *testing.T) {
@@ -103,9 +102,7 @@ func TestKnownIssueSweepOnACongestedLinkOverstatesAnOutage(t *testing.T) {
 			}
 		}, func() {}))
 	})
-	var violation error
-	if replyCount.Load() < targetCount-silentCount {
-		violation = errors.New("live targets count as silent")
+	if replyCount.Load() != targetCount-silentCount {
+		t.Errorf("%d targets replied, expected %d", replyCount.Load(), targetCount-silentCount)
 	}
-	testassert.ExpectKnownIssue(t, violation)
 }
