@@ -243,6 +243,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A holder that reached both sides of a split never handed off, and left 15 copies](bug-holder-on-both-sides.md)
 - [`host` and `dev` started no peer after one had left](bug-host-fails-after-leave.md)
 - [A hung file system could block a peer's event loop](bug-hung-disk-blocks-event-loop.md)
+- [A read failed on the idle splices of a stopped relay](bug-idle-splices-fail-a-read.md)
 - [`import` followed a link that replaced a file](bug-import-follows-link.md)
 - [`import` stored another directory](bug-import-other-directory.md)
 - [The repair by `import` dropped the metadata of a document](bug-import-repair-drops-metadata.md)

@@ -341,6 +341,29 @@ func TestReadLeavesAnUnresponsiveRelayWithoutWaitingForItsTimeout(t *testing.T) 
 	})
 }
 
+func TestNewReadAvoidsTheIdleSplicesOfAStoppedRelay(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Options{PeerCount: 6, GroupCount: 1, PausesRotation: true}
+	testcluster.RunInHomes(t, options, homenet.Population{OutboundOnlyShare: 1.0 / 6}, func(c *testcluster.Cluster) {
+		holder := c.GetPeers()[5]
+		relay := c.GetPeer(waitForRecord(c, holder, hasAllRelays).Reachability.Relays[0])
+		_, documents := fillPeer(t, c, holder, 1, 1<<20)
+		name, archive := documents.ListNames()[0], c.OpenClient(c.GetClientProfilePath(), client.Options{})
+		var readers []io.ReadCloser
+		for range 4 {
+			readers = append(readers, testassert.RequireValue(archive.Get(t.Context(), name, client.GetOptions{})))
+		}
+		for _, reader := range readers {
+			testassert.RequireValue(io.ReadAll(reader))
+			testassert.RequireNoError(t, reader.Close())
+		}
+		c.PausePeer(relay)
+		if contents, err := testcluster.ReadDocument(t.Context(), archive, name, client.GetOptions{}); err != nil || !bytes.Equal(contents, documents[name]) {
+			t.Errorf("the read returned %d bytes and error %v, expected the document", len(contents), err)
+		}
+	})
+}
+
 func TestOutboundOnlyPeerAvoidsASlowRelay(t *testing.T) {
 	t.Parallel()
 	options := testcluster.Options{PeerCount: 10, GroupCount: 1, PausesRotation: true, ConfigurePeers: func(peers []*testcluster.Peer) {

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"os"
 	"testing"
 	"time"
 
@@ -220,4 +221,26 @@ func TestSenderSeesProgressAfterTheRelayHasAcknowledgedAllBytes(t *testing.T) {
 		waitUntil(t, "the activity count has grown", func() bool { return pacer.GetActivityCount() > previousCount })
 	}
 	testassert.RequireNoError(t, receiveValue(t, results))
+}
+
+func TestStalledSpliceClosesTheIdleSplicesOfItsPeer(t *testing.T) {
+	t.Parallel()
+	archive := newTestArchive(t)
+	peer, client := archive.startOutboundOnlyPeer(2, archive.startPeer(1, Options{})), archive.createClient(Options{})
+	var streams []*Stream
+	for range 4 {
+		streams = append(streams, testassert.RequireValue(client.OpenStream(t.Context(), peer.id)))
+	}
+	for _, stream := range streams[1:] {
+		testassert.RequireNoError(t, exchangeRandomBody(stream))
+	}
+	// No request was sent, so no byte arrives, as behind a relay that has stopped.
+	streams[0].LimitRelayedStall(time.Millisecond)
+	if _, err := streams[0].ReadMessage(); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("the error is %v, expected a timeout", err)
+	}
+	streams[0].Close()
+	if client.takeIdleConnection(peer.id, indirectRoute) != nil {
+		t.Error("an idle splice remains, expected none")
+	}
 }

@@ -74,6 +74,21 @@ func (e *Endpoint) addIdleConnection(c *connection) {
 	}
 }
 
+// closeIdleSplices makes the retry of an exchange that has failed on a splice dial again, which tries each relay.
+// The kernel of a stopped relay keeps its idle splices open.
+func (e *Endpoint) closeIdleSplices(failed *connection) {
+	if !failed.isRelayed() {
+		return
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, c := range slices.Clone(e.idlePools[failed.remote.ID]) {
+		if c.isRelayed() {
+			c.closeLocked(errClosed)
+		}
+	}
+}
+
 func (e *Endpoint) removeIdleLocked(c *connection) {
 	pool := slices.DeleteFunc(e.idlePools[c.remote.ID], func(other *connection) bool { return other == c })
 	if len(pool) == 0 {
