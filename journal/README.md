@@ -191,6 +191,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`danger --discard-damaged` kept the peer from starting](bug-discard-blocks-start.md)
 - [`danger --discard-damaged` on a stopped peer cleared the disk's fault](bug-discard-clears-damage.md)
 - [`danger --discard-damaged` erased an intact copy after one wrong read](bug-discard-erases-intact-copy.md)
+- [`doctor` said that no peer answers on a peer that had lost IPv4](bug-doctor-ignores-ipv6-answers.md)
 - [`doctor` missed a forked replica](bug-doctor-misses-a-forked-replica.md)
 - [`doctor` found no fault on a witness whose replicas no longer voted](bug-doctor-omits-disqualified-replicas.md)
 - [`alert --domain` succeeded without a holder that had been away for a week](bug-domain-alert-omits-expired-holder.md)
@@ -306,6 +307,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Modification times outside 1678 to 2262 changed silently](bug-modification-time-clamped.md)
 - [Documents that had moved were reported as lost or unreachable](bug-moved-document-called-lost.md)
 - [Open: a snapshot restarts under each new leader](bug-new-leader-restarts-snapshot.md)
+- [A client or joiner with one IP family does not reach every peer (open)](bug-no-common-ip-family.md)
 - [Open: peers without a direct path never hand off to each other](bug-no-direct-path.md)
 - [Open: a peer with a new address and no live contact cannot rejoin](bug-no-live-contact.md)
 - [Peers announced a private address that an observer behind a proxy reported](bug-observer-behind-proxy.md)

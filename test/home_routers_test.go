@@ -107,55 +107,83 @@ func TestPeerThatHasLostIPv4StaysReachable(t *testing.T) {
 			return nil
 		})
 		peer.Kill()
-		command := exec.CommandContext(t.Context(), "ip", "-4", "route", "delete", "default")
-		peer.Host.Home.WrapCommand(command)
-		testassert.RequireNoError(t, command.Run())
+		removeIPv4Route(t, peer.Host.Home)
 		c.UpdateRouter(peer, func(router *homenet.Router) { router.AllowsInboundIPv6 = true })
 		peer.Arguments = []string{"--advertise", ""}
 		c.StartPeer(peer)
 		waitForRecord(c, peer, func(reachability protocol.Reachability) bool { return reachability.SecondAddress != "" })
+		expectOutputText(t, runOnPeerDirectory(c, peer, "doctor").Stdout, "only over IPv6")
 		c.UpdateRouter(peer, func(router *homenet.Router) { router.AllowsInboundIPv6 = false })
 		waitForRecord(c, peer, func(reachability protocol.Reachability) bool { return reachability.SecondAddress == "" })
 		waitForRecord(c, peer, hasAllRelays)
+		expectOutputText(t, runOnPeerDirectory(c, peer, "doctor").Stdout, "only over IPv6")
 	})
+}
+
+func removeIPv4Route(t *testing.T, home *homenet.Home) {
+	command := exec.CommandContext(t.Context(), "ip", "-4", "route", "delete", "default")
+	home.WrapCommand(command)
+	testassert.RequireNoError(t, command.Run())
+}
+
+// runInDualStackHomes runs test once each bootstrap member is dialable over both IP families. The client home has only IPv4.
+func runInDualStackHomes(t *testing.T, options testcluster.Options, roundTrip time.Duration, test func(*testcluster.Cluster)) {
+	homes := homenet.Population{RoundTrip: roundTrip, AdjustHome: func(_ int, spec *homenet.Spec) { spec.HasIPv6, spec.AllowsInboundIPv6 = true, true }}
+	testcluster.RunInHomes(t, options, homes, func(c *testcluster.Cluster) {
+		for _, peer := range c.GetPeers() {
+			waitForRecord(c, peer, func(reachability protocol.Reachability) bool { return reachability.SecondAddress != "" })
+		}
+		test(c)
+	})
+}
+
+// joinInDualStackHome returns a stopped peer whose router forwards no IPv4 port.
+func joinInDualStackHome(t *testing.T, c *testcluster.Cluster, allowsInboundIPv6 bool) *testcluster.Peer {
+	peer := joinWithInvitation(t, c, inviteProfile(t, c, "peer"))
+	testassert.RequireNoError(t, peer.MoveTo(testassert.RequireValue(c.AllocateHome(homenet.Spec{HasIPv6: true, Router: homenet.Router{AllowsInboundIPv6: allowsInboundIPv6}}))))
+	return peer
+}
+
+func getIPv6Address(peer *testcluster.Peer) string {
+	return netip.AddrPortFrom(peer.Host.Home.IPv6Address, peer.Host.Listen.Port()).String()
+}
+
+// startPeerWithIPv6Address returns a new peer that advertises its IPv6 address. It is outbound-only, because it also has IPv4.
+func startPeerWithIPv6Address(t *testing.T, c *testcluster.Cluster) *testcluster.Peer {
+	peer := joinInDualStackHome(t, c, true)
+	peer.Arguments = []string{"--advertise", getIPv6Address(peer)}
+	c.StartPeer(peer)
+	waitForRecord(c, peer, hasAllRelays)
+	return peer
+}
+
+// restartWithoutIPv4 returns once peer is dialable.
+func restartWithoutIPv4(t *testing.T, c *testcluster.Cluster, peer *testcluster.Peer) {
+	contact := c.GetPeers()[0]
+	c.WaitUntil("the peer has saved an IPv6 address", func(context.Context) error {
+		if record, _ := readSavedTable(t, peer).GetPeer(contact.ID); record.Reachability.SecondAddress == "" {
+			return fmt.Errorf("it lacks that of %s", contact.ID)
+		}
+		return nil
+	})
+	peer.Kill()
+	removeIPv4Route(t, peer.Host.Home)
+	c.StartPeer(peer)
+	waitForRecord(c, peer, isDialable)
 }
 
 func TestOutboundOnlyPeerPrefersRelaysWithIPv4(t *testing.T) {
 	t.Parallel()
 	// The peers without IPv4 are the nearest.
-	homes := homenet.Population{RoundTrip: 40 * time.Millisecond, AdjustHome: func(_ int, spec *homenet.Spec) { spec.HasIPv6, spec.AllowsInboundIPv6 = true, true }}
-	testcluster.RunInHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1, Weight: 9}, homes, func(c *testcluster.Cluster) {
-		var expected []protocol.PeerID
-		for _, peer := range c.GetPeers() {
-			expected = append(expected, waitForRecord(c, peer, func(reachability protocol.Reachability) bool { return reachability.SecondAddress != "" }).ID)
-		}
-		startPeer := func(allowsInbound bool) *testcluster.Peer {
-			peer := joinWithInvitation(t, c, inviteProfile(t, c, "peer"))
-			testassert.RequireNoError(t, peer.MoveTo(testassert.RequireValue(c.AllocateHome(homenet.Spec{HasIPv6: true, Router: homenet.Router{AllowsInboundIPv6: allowsInbound}}))))
-			if allowsInbound {
-				peer.Arguments = []string{"--advertise", netip.AddrPortFrom(peer.Host.Home.IPv6Address, peer.Host.Listen.Port()).String()}
-			}
-			c.StartPeer(peer)
-			waitForRecord(c, peer, hasAllRelays)
-			return peer
-		}
+	runInDualStackHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1, Weight: 9}, 40*time.Millisecond, func(c *testcluster.Cluster) {
+		expected := c.GetPeers()
 		for range 3 {
-			peer := startPeer(true)
-			c.WaitUntil("the peer has saved an IPv6 address", func(context.Context) error {
-				if record, _ := readSavedTable(t, peer).GetPeer(expected[0]); record.Reachability.SecondAddress == "" {
-					return fmt.Errorf("it lacks that of %s", expected[0])
-				}
-				return nil
-			})
-			peer.Kill()
-			command := exec.CommandContext(t.Context(), "ip", "-4", "route", "delete", "default")
-			peer.Host.Home.WrapCommand(command)
-			testassert.RequireNoError(t, command.Run())
-			c.StartPeer(peer)
-			waitForRecord(c, peer, isDialable)
+			restartWithoutIPv4(t, c, startPeerWithIPv6Address(t, c))
 		}
-		for _, relay := range waitForRecord(c, startPeer(false), hasAllRelays).Reachability.Relays {
-			if !slices.Contains(expected, relay) {
+		peer := joinInDualStackHome(t, c, false)
+		c.StartPeer(peer)
+		for _, relay := range waitForRecord(c, peer, hasAllRelays).Reachability.Relays {
+			if !slices.Contains(expected, c.GetPeer(relay)) {
 				t.Errorf("the relay %s has no IPv4", relay)
 			}
 		}

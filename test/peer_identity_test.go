@@ -26,7 +26,9 @@ import (
 func joinWithInvitation(t *testing.T, cluster *testcluster.Cluster, invitation admin.Invitation) *testcluster.Peer {
 	dataDirectory, host := filepath.Join(t.TempDir(), "data"), testassert.RequireValue(cluster.AllocateHost())
 	cluster.RunCommand("join", "--invite", invitation.Path, "--data-dir", dataDirectory, "--listen", host.Listen.String()).ExpectExitCode(0)
-	return testassert.RequireValue(cluster.AddPeer(invitation.ID, dataDirectory, host))
+	peer := testassert.RequireValue(cluster.AddPeer(invitation.ID, dataDirectory, host))
+	t.Cleanup(peer.Kill) // A running peer would make the removal of dataDirectory fail.
+	return peer
 }
 
 const duplicateCause = "is already running on another machine"

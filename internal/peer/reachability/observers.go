@@ -38,9 +38,19 @@ func (o Observation) isFromProxy() bool {
 }
 
 // CollectObservations asks a few peers to connect to the announced port, at the IP address from which they see this peer.
+// If the announced address is not an IPv6 one and nobody answers over IPv4, it returns the answers over IPv6.
 func (m *Monitor) CollectObservations(ctx context.Context) []Observation {
 	announced := m.getSelf().Address
-	return m.observeFamily(ctx, getFamily(announced), getPort(announced))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ipv6Observations := make(chan []Observation, 1)
+	go func() { ipv6Observations <- m.observeFamily(ctx, transport.FamilyIPv6, getPort(announced)) }()
+	if getFamily(announced) == transport.FamilyIPv4 {
+		if observations := m.observeFamily(ctx, transport.FamilyIPv4, getPort(announced)); len(observations) > 0 {
+			return observations
+		}
+	}
+	return <-ipv6Observations
 }
 
 func (m *Monitor) observeFamily(ctx context.Context, family transport.Family, port uint16) []Observation {

@@ -149,6 +149,10 @@ func checkNetwork(record protocol.PeerRecord, announced []netip.AddrPort, observ
 		return newCheck("network", health.LevelFailed, "no other peer answers").
 			withNextStep("check the internet connection and the clock, and ask the administrator whether this peer was revoked")
 	}
+	if source, _ := netip.ParseAddr(observations[0].Host); source.Is6() && slices.ContainsFunc(announced, func(resolved netip.AddrPort) bool { return resolved.Addr().Is4() }) {
+		return newCheck("network", health.LevelFailed, "other peers answer only over IPv6, so peers and clients without it may not reach this one").
+			withNextStep("restore IPv4 on this network")
+	}
 	reached := slices.DeleteFunc(slices.Clone(observations), func(o control.Observation) bool { return o.DialError != "" })
 	address := record.Address
 	_, port, _ := net.SplitHostPort(address)
