@@ -28,6 +28,11 @@
 | No ledger: `TestKnownIssueRecoveryWithoutALedgerReleasesTheBytesOfAStaleLabelPage` | Include `MayLackLabels` in `HasUnclearedLabels`. | The recovery waited for a healthy peer without a checksum, whose check waited for the group: `TestRecoveryWithoutALedgerAcceptsAHolderWithoutAChecksum` failed with exit code 4. |
 | A stale checksum: `TestKnownIssueChecksumAsStaleAsTheLabelsPermitsAnOverwrite` | Accept no checksum as a proof. | The bytes stayed. After an ordinary restart, one missing copy blocked the space of all wiped ones: `TestMissingCopyDoesNotRetainTheSpaceOfWipedCopies` and three other tests failed. |
 
-- **Not tried:** A checksum format that records a clean stop separately. A mismatch would then be evidence of damage, which could prevent the first two losses except after a power failure or a kill.
+- **Narrowed:** A clean stop writes `copies/closed`, with the checksum and the label file's modification time. That record overrides `copies/checksum`, and labels that contradict it count as zeroed ones, also across restarts (`copies/mismatch`). None of the three losses then occurs.
+  A healthy store cannot contradict it: `Close` writes none beside a running or failed write, `Open` durably removes it before the first write, and a write by an earlier release changes the time. It costs one small file at each stop, and one directory sync at the next start.
+  The exception is a downgraded peer that loses power before its file system has saved the new time. It then needs `doctor --clear-damage` if a document or group is lost.
+  Tests: `TestStaleLabelPageAfterACleanStopKeepsASpare`, `TestRecoveryWithoutALedgerWaitsForAStaleLabelPageAfterACleanStop`, `TestStaleChecksumAfterAClosePermitsNoOverwrite`, `TestHealthyStoreContradictsNoCloseRecord`.
+- **What remains:** A kill, a power failure, and a label file that was replaced, which has another time, like one that an earlier release wrote. The three known issues run those cases. A clean stop usually hands all copies off, so it is the rarer case.
+  After a kill, the record of the running peer is no evidence: a disk that was unplugged loses that unsynced write, and the boot ID stays. A synced record would add an fsync before and after each write of labels. It was not built, and would still miss a disk that drops both writes.
 - **Test:** `TestUnlabelledBytesStayExactlyWhileAGroupListsTheirCopy` runs 576 combinations of fault, state, recovery and restart; the previous holder and leader ended the retention in at least 130.
   Also `TestNoOperationReleasesTheRetainedBytesOfAMisreadLabel`, `TestDeposedLeaderReleasesNoUnlabelledBytes`, `TestIncompleteNotificationReleasesNoUnlabelledBytes` and `TestRevokedPeerKeepsTheBytesOfAStaleLabelPage`.

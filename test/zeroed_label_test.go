@@ -10,6 +10,7 @@ import (
 
 	"custody/test/testassert"
 	"custody/test/testcluster"
+	"custody/test/testdisk"
 )
 
 func TestRecoveryWithoutALedgerWaitsUntilAZeroedLabelIsReadOrCleared(t *testing.T) {
@@ -126,9 +127,7 @@ func evacuateEmptiedRevokedPeer(t *testing.T, recoverGroup func(*testcluster.Clu
 	cluster.RunCommand("rm", "papers/0").ExpectExitCode(0)
 	cluster.WaitForSingleCopies(0)
 	killAndRevokePeers(cluster, holder)
-	const labelSize = 128
-	freeSlots := bytes.Repeat(labels[len(labels)-labelSize:], len(labels)/labelSize)
-	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(holder), freeSlots, 0o600))
+	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(holder), createFreeSlots(labels), 0o600))
 	testassert.RequireNoError(t, os.WriteFile(objectsPath, objects, 0o600))
 	destroyPeers(cluster, witnesses...)
 	recoverGroup(cluster)
@@ -165,16 +164,40 @@ func TestRevokedPeerKeepsTheBytesOfAStaleLabelPage(t *testing.T) {
 	testassert.RequireNoError(t, findReleaseOfRecordedBytes(t, 10))
 }
 
+// createFreeSlots returns labels, which must have one page and end in a free slot, as they were before their copies were stored.
+func createFreeSlots(labels []byte) []byte {
+	const labelSize = 128
+	return bytes.Repeat(labels[len(labels)-labelSize:], len(labels)/labelSize)
+}
+
+func TestRecoveryWithoutALedgerWaitsForAStaleLabelPageAfterACleanStop(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 8, GroupCount: 1, PausesRotation: true})
+	documents := storeGeneratedDocuments(cluster, 1)
+	holder := cluster.GetHolder("papers/0")
+	killAndRevokePeers(cluster, cluster.GetWitnesses(0)...)
+	cluster.StopPeer(holder)
+	labels := testassert.RequireValue(os.ReadFile(getLabelsPath(holder)))
+	testdisk.ReplaceContents(t, getLabelsPath(holder), createFreeSlots(labels))
+	cluster.StartPeer(holder)
+	cluster.RestartPeer(holder)
+	arguments := []string{"recover-group", "0", "--accept-lost-writes", "--accept-loss"}
+	expectOutputText(t, cluster.RunCommand(arguments...).ExpectExitCode(4).Stderr, holder.ID.String(), "--clear-damage")
+	testdisk.ReplaceContents(t, getLabelsPath(holder), labels)
+	cluster.RestartPeer(holder)
+	cluster.RunCommand(arguments...).ExpectExitCode(0)
+	cluster.ExpectDocuments(documents)
+}
+
 func TestKnownIssueRecoveryWithoutALedgerReleasesTheBytesOfAStaleLabelPage(t *testing.T) {
 	t.Parallel()
-	const labelSize = 128
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 8, GroupCount: 1, PausesRotation: true})
 	storeGeneratedDocuments(cluster, 1)
 	holder := cluster.GetHolder("papers/0")
 	killAndRevokePeers(cluster, cluster.GetWitnesses(0)...)
 	holder.Kill()
 	labels := testassert.RequireValue(os.ReadFile(getLabelsPath(holder)))
-	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(holder), bytes.Repeat(labels[len(labels)-labelSize:], len(labels)/labelSize), 0o600))
+	testassert.RequireNoError(t, os.WriteFile(getLabelsPath(holder), createFreeSlots(labels), 0o600))
 	cluster.StartPeer(holder)
 	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss")
 	var violation error

@@ -91,7 +91,7 @@ func (d *disk) openStore(config Config) (stored []holder.StoredBatch, err error)
 	if count := d.store.GetUsage().DamagedLabelCount; count > 0 {
 		config.Logger.Error("damaged labels are set aside; their copies are unavailable", "label_count", count)
 	} else if d.store.HasZeroedLabels() {
-		config.Logger.Warn("slots of the label file read as zeros; their copies, if any, are unavailable")
+		config.Logger.Warn("slots of the label file read as zeros or are outdated; their copies, if any, are unavailable")
 	}
 	_ = d.store.MarkFreeSlots() // Each ReleaseUnlabelledSpace repeats it.
 	return convertBatches(batches), nil

@@ -30,6 +30,8 @@ type shape struct {
 	unusedGroupCount int
 	// namePadding lengthens every name, so that a few stores make logs compact and snapshots span several chunks.
 	namePadding int
+	// modelsChecksum gives each restarted peer bytes without a label. After a power failure it asks every group, so none may be unused.
+	modelsChecksum bool
 }
 
 // step is a point in the protocol at which a fault can be injected.

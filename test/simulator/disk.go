@@ -113,6 +113,7 @@ func (d *disk) interruptWrites() {
 			d.damageLabel(key)
 		}
 	}
+	d.recordStop(len(d.writes) > 0)
 	d.writes = nil
 }
 
@@ -197,7 +198,12 @@ func (d *disk) Wipe(_ protocol.GroupID, copies []protocol.CopyRef, done func(err
 		effects = append(effects, func() { delete(d.copies, getCopyKey(ref)) })
 	}
 	d.host.cluster.observeStep(stepWiping, d.host)
-	d.startWrite(effects, done)
+	d.startWrite(effects, func(err error) {
+		if err == nil && len(d.copies) == 0 {
+			d.releaseGaps()
+		}
+		done(err)
+	})
 }
 
 // writeCopies makes the labelled copies durable and readable.

@@ -25,8 +25,10 @@ type diskDamage struct {
 	zeroedLabels           []copyKey // They read as zeros every time.
 	isMarked               bool      // Otherwise they resemble the free slots of an earlier release.
 	readsStalePage         bool      // They read as slots with a free marker instead.
+	wasClosed              bool      // The peer stopped cleanly, so it recognizes such a page as damage.
 	unreadableLabels       []copyKey // Every read of them fails.
 	lacksChecksum          bool      // The disk has the bytes of wiped copies, and no proof that it has read every label.
+	hasGaps                bool      // The disk has such bytes, with or without that proof. See shape.modelsChecksum.
 	unlabelledByteCount    int64     // Counts against the quota during the retention.
 	retainsUnlabelledSpace bool
 	requiresRetention      bool // The end of the retention fails the run, because a wipe or a transfer could then release the bytes.
@@ -112,10 +114,28 @@ func (d *disk) ReloadLabels(done func([]holder.StoredBatch)) {
 }
 
 // HasUnlabelledBytes implements holder.Store.
-func (d *disk) HasUnlabelledBytes() bool { return len(d.zeroedLabels) > 0 || d.lacksChecksum }
+func (d *disk) HasUnlabelledBytes() bool { return d.hasGaps || d.MayLackLabels() }
 
 // MayLackLabels implements holder.Store.
-func (d *disk) MayLackLabels() bool { return d.HasUnlabelledBytes() }
+func (d *disk) MayLackLabels() bool {
+	return len(d.zeroedLabels) > 0 || d.lacksChecksum || d.hasGaps && len(d.setAside)+len(d.readAsFree) > 0
+}
+
+// recordStop sets aside the gaps between the copies for the next start. Their checksum stays valid unless isInterrupted.
+func (d *disk) recordStop(isInterrupted bool) {
+	if d.host.cluster.modelsChecksum {
+		d.hasGaps = d.hasGaps || len(d.copies)+len(d.incomingStreams) > 0
+		d.lacksChecksum = d.lacksChecksum || d.hasGaps && isInterrupted
+	}
+}
+
+// releaseGaps keeps them while they are retained, or a further read would find a label.
+func (d *disk) releaseGaps() {
+	if d.hasGaps && !d.retainsUnlabelledSpace && len(d.setAside)+len(d.readAsFree) == 0 {
+		d.host.cluster.counts[map[bool]string{false: "release with a checksum", true: "release without a checksum"}[d.lacksChecksum]]++
+		d.hasGaps, d.lacksChecksum = false, false
+	}
+}
 
 // GetRetainedBytes implements holder.Store.
 func (d *disk) GetRetainedBytes() int64 {
@@ -126,10 +146,12 @@ func (d *disk) GetRetainedBytes() int64 {
 }
 
 // HasUnverifiedSlots implements holder.Store.
-func (d *disk) HasUnverifiedSlots() bool { return len(d.zeroedLabels) > 0 && !d.readsStalePage }
+func (d *disk) HasUnverifiedSlots() bool {
+	return len(d.zeroedLabels) > 0 && (!d.readsStalePage || d.wasClosed)
+}
 
 // HasZeroedLabels implements holder.Store.
-func (d *disk) HasZeroedLabels() bool { return d.isMarked && len(d.readAsFree) > 0 }
+func (d *disk) HasZeroedLabels() bool { return (d.isMarked || d.wasClosed) && len(d.readAsFree) > 0 }
 
 // RetainUnlabelledSpace implements holder.Store.
 func (d *disk) RetainUnlabelledSpace(isRetained bool) {
@@ -143,6 +165,7 @@ func (d *disk) ReleaseUnlabelledSpace() {
 	if !d.retainsUnlabelledSpace && !d.permitsRelease && len(d.zeroedLabels) > 0 {
 		d.host.cluster.failRun("peer %s has released the bytes of %d labels that read as zeros", d.host, len(d.zeroedLabels))
 	}
+	d.releaseGaps()
 }
 
 // LoadDamageRecord implements holder.Store.

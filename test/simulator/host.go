@@ -157,6 +157,7 @@ func (h *host) cutPower() {
 	h.crashPeer(false)
 	h.cluster.recordEvent("reboot", "peer", h)
 	clear(h.watermarks)
+	h.disk.recordStop(true)
 }
 
 // checkRetirements fails the run if the current process has taken an intact disk for a rolled-back one.

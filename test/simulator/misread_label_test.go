@@ -236,13 +236,22 @@ func (c *cluster) revokeReceiverBeforeWipe() *host {
 
 func TestKnownIssueStaleLabelPageLosesASpare(t *testing.T) {
 	t.Parallel()
-	var violation error
+	testassert.ExpectKnownIssue(t, findReleaseOfASpare(t, false))
+}
+
+func TestStaleLabelPageAfterACleanStopKeepsASpare(t *testing.T) {
+	t.Parallel()
+	testassert.RequireNoError(t, findReleaseOfASpare(t, true))
+}
+
+// findReleaseOfASpare starts the peer with the last copy of a document on a stale label page.
+func findReleaseOfASpare(t *testing.T, wasClosed bool) (violation error) {
 	runPausedScript(t, spareShape, func(c *cluster) {
 		sender := c.revokeReceiverBeforeWipe()
 		for key := range sender.disk.copies {
 			sender.disk.zeroedLabels = append(sender.disk.zeroedLabels, key)
 		}
-		sender.disk.readsStalePage, sender.disk.permitsRelease = true, true
+		sender.disk.readsStalePage, sender.disk.permitsRelease, sender.disk.wasClosed = true, true, wasClosed
 		sender.startPeer()
 		if c.RunFor(time.Minute); !sender.disk.retainsUnlabelledSpace {
 			violation = errors.New("the peer has released the bytes of the last copy")
@@ -251,7 +260,7 @@ func TestKnownIssueStaleLabelPageLosesASpare(t *testing.T) {
 		sender.restartPeer()
 		c.waitUntilEmpty(sender)
 	})
-	testassert.ExpectKnownIssue(t, violation)
+	return violation
 }
 
 // This peer and its group observe the same as those of TestKnownIssueStaleLabelPageLosesASpare.

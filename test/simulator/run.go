@@ -22,15 +22,17 @@ type Result struct {
 // Run simulates a small archive whose shape, workload and faults are drawn from seed.
 // It loads objects, injects faults under load, ends them, and checks convergence. trace may be nil.
 func Run(seed uint64, trace io.Writer) Result {
-	return runScenario(seed, trace, drawShape, func(c *cluster) {
-		c.loadObjects(smallObjectSize)
-		load := c.startWorkload(8 * time.Second >> c.Random.IntN(3))
-		faults := c.startFaults(8 * time.Second >> c.Random.IntN(3))
-		c.RunFor(c.DrawDuration(15*time.Second, 75*time.Second))
-		faults.stopFaults()
-		load.stopWorkload()
-		c.checkConvergence()
-	})
+	return runScenario(seed, trace, drawShape, runRandomFaults)
+}
+
+func runRandomFaults(c *cluster) {
+	c.loadObjects(smallObjectSize)
+	load := c.startWorkload(8 * time.Second >> c.Random.IntN(3))
+	faults := c.startFaults(8 * time.Second >> c.Random.IntN(3))
+	c.RunFor(c.DrawDuration(15*time.Second, 75*time.Second))
+	faults.stopFaults()
+	load.stopWorkload()
+	c.checkConvergence()
 }
 
 func drawShape(world *simnet.World) shape {

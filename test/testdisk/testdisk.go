@@ -98,3 +98,11 @@ func (d *Disk) FreezeWrites() (thaw func()) {
 
 // AbortJournal makes every later write to an ext4 file system fail, as after a device error.
 func (d *Disk) AbortJournal() { runOrSkip(d.t, "mount", "-o", "remount,abort", d.Path) }
+
+// ReplaceContents overwrites the file at path and keeps its modification time, as a device that returns outdated sectors does.
+func ReplaceContents(t testing.TB, path string, contents []byte) {
+	t.Helper()
+	modifiedAt := testassert.RequireValue(os.Stat(path)).ModTime()
+	testassert.RequireNoError(t, os.WriteFile(path, contents, 0o600))
+	testassert.RequireNoError(t, os.Chtimes(path, modifiedAt, modifiedAt))
+}

@@ -30,7 +30,7 @@ type Store interface {
 	HasUnlabelledBytes() bool
 	// MayLackLabels reports whether the store has such space, and no proof that it has read every label that it wrote.
 	MayLackLabels() bool
-	// HasUnverifiedSlots reports whether a slot is neither valid nor marked as free.
+	// HasUnverifiedSlots reports whether a slot is neither valid nor marked as free, or the labels differ from those of a clean stop.
 	HasUnverifiedSlots() bool
 	// HasZeroedLabels reports whether such a slot cannot be a free one of an earlier release, and the volunteer has not cleared it.
 	HasZeroedLabels() bool

@@ -28,7 +28,9 @@ type labelChecksum struct {
 	path     string
 	bootHash uint64
 	// isVerified is set once no label that the store has not read can refer to its bytes.
-	isVerified atomic.Bool
+	isVerified      atomic.Bool
+	hasMismatchFile atomic.Bool
+	wasClosed       bool // The start found a valid closedFileName.
 
 	// Guarded by Store.mutex.
 	current      uint64 // Of the stored copies.
@@ -74,6 +76,14 @@ func (c *labelChecksum) loadFile(directory string) {
 	checksumFile, checksumErr := os.Stat(c.path)
 	labelFile, labelErr := os.Stat(filepath.Join(directory, labelFileName))
 	c.followsLabelFile = checksumErr == nil && labelErr == nil && !checksumFile.ModTime().Before(labelFile.ModTime())
+	if _, err := os.Stat(filepath.Join(directory, mismatchFileName)); err == nil {
+		c.hasMismatchFile.Store(true)
+		c.hasSavedFile = false // It may be as outdated as the labels.
+	}
+	if labelErr == nil {
+		c.loadCloseRecord(mismatchFileName, labelFile)
+		c.wasClosed = c.loadCloseRecord(closedFileName, labelFile)
+	}
 }
 
 // verifyChecksum must follow each read of labels. After Open it requires allocator.mutex.
@@ -113,6 +123,7 @@ func (s *Store) saveChecksum(isClosing bool) error {
 			return err
 		}
 	}
+	s.removeResolvedMismatch()
 	if !isClosing && !c.isReplaced {
 		if err := c.removeFile(); err != nil {
 			return err

@@ -16,12 +16,13 @@ const markedFileName = "marked"
 // maxMarkedLength bounds the label pages of one rewrite, and therefore its backup and the delay of a wipe.
 const maxMarkedLength = 32 * fsutil.PageSize
 
-// HasZeroedLabels reports whether a slot is unverified although every free slot has had its marker. It makes no system call.
+// HasZeroedLabels reports whether a slot is unverified although every free slot has had its marker,
+// or the labels differ from those of a Close. It makes no system call.
 func (s *Store) HasZeroedLabels() bool {
-	return s.isMarked.Load() && s.allocator.hasUnverifiedSlots.Load() && s.allocator.hasUnlabelledBytes.Load()
+	return s.hasMismatch() || s.isMarked.Load() && s.allocator.hasUnverifiedSlots.Load() && s.allocator.hasUnlabelledBytes.Load()
 }
 
-// ClearZeroedLabels makes the unverified slots count as those of an earlier release, also after a restart.
+// ClearZeroedLabels makes the unverified slots count as those of an earlier release, and a mismatch as that of a power failure, also after a restart.
 func (s *Store) ClearZeroedLabels() error {
 	s.wipeMutex.Lock()
 	defer s.wipeMutex.Unlock()
@@ -29,17 +30,13 @@ func (s *Store) ClearZeroedLabels() error {
 		return nil
 	}
 	s.isMarked.Store(false)
+	s.checksum.hasMismatchFile.Store(false)
 	return RemoveMarkedFile(s.allocator.directory)
 }
 
 // RemoveMarkedFile is ClearZeroedLabels for the closed store in directory.
 func RemoveMarkedFile(directory string) error {
-	if err := os.Remove(filepath.Join(directory, markedFileName)); errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return fsutil.SyncDirectory(directory)
+	return removeFiles(directory, markedFileName, closedFileName, mismatchFileName)
 }
 
 // MarkFreeSlots writes the markers of the unverified slots that have been released. It creates markedFileName once

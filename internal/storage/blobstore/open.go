@@ -34,6 +34,7 @@ func openStore(directory string, options Options, wrapFile func(systemFile) disk
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the copies in %s: %w", directory, errors.Join(err, store.closeFiles()))
 	}
+	store.consumeCloseRecord()
 	return store, batches, nil
 }
 

@@ -52,7 +52,7 @@ type Usage struct {
 	DamagedLabelCount int
 	// HasUnlabelledBytes tells that bytes are set aside. They may belong to a label that was misread as free.
 	HasUnlabelledBytes bool
-	// HasUnverifiedSlots tells that such a label may exist, because a slot is neither valid nor marked as free.
+	// HasUnverifiedSlots tells that such a label may exist, because a slot is neither valid nor marked as free, or the labels differ from those of a Close.
 	HasUnverifiedSlots bool
 }
 
@@ -67,6 +67,8 @@ type storedBatch struct {
 	storedAt protocol.Timestamp
 	history  protocol.HistoryID
 	copies   []storedCopy // In the order of their bytes.
+	// hasFailedWrite tells that the label file may lack some of the copies.
+	hasFailedWrite bool
 }
 
 // findCopy returns the index of an object, or -1. It starts at hint, which makes lookups in order O(1).
@@ -128,7 +130,7 @@ func (s *Store) GetUsage() Usage {
 		DiskBytes:          s.allocator.busyBytes.Load() + s.allocator.idleBytes.Load(),
 		DamagedLabelCount:  int(s.allocator.damagedLabelCount.Load()),
 		HasUnlabelledBytes: s.allocator.hasUnlabelledBytes.Load(),
-		HasUnverifiedSlots: s.allocator.hasUnverifiedSlots.Load(),
+		HasUnverifiedSlots: s.allocator.hasUnverifiedSlots.Load() || s.hasMismatch(),
 	}
 }
 
@@ -146,8 +148,12 @@ func (s *Store) IsReadOnly() bool { return s.isReadOnly }
 
 // Close releases the files. Operations in progress fail with an error that matches fs.ErrClosed.
 func (s *Store) Close() error {
-	_ = s.saveChecksum(true) // A failure only leaves the next start without a valid checksum.
-	return s.closeFiles()
+	checksumErr := s.saveChecksum(true) // A failure only leaves the next start without a valid checksum.
+	err := s.closeFiles()
+	if checksumErr == nil && err == nil {
+		s.saveCloseRecord()
+	}
+	return err
 }
 
 func (s *Store) closeFiles() (err error) {

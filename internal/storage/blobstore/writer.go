@@ -242,6 +242,7 @@ func (w *BatchWriter) WriteKeys(storedAt protocol.Timestamp) error {
 		return err
 	}
 	err := w.writeSlots(storedAt)
+	w.batch.hasFailedWrite = err != nil // Nothing reads it before the batch has copies.
 	w.closeBatch(w.verified)
 	return errors.Join(err, w.store.saveChecksum(false))
 }

@@ -1,0 +1,139 @@
+package blobstore
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/test/testassert"
+	"custody/test/testdisk"
+)
+
+// createStaleStore returns a closed store whose files staleNames predate its second batch, and the current label file.
+func createStaleStore(t *testing.T, secondSize int64, staleNames ...string) (directory string, labelFile []byte) {
+	directory = t.TempDir()
+	store, _ := openTestStore(t, directory, Options{})
+	storeObjects(t, store, 1, 100)
+	staleFiles := map[string][]byte{}
+	for _, name := range staleNames {
+		staleFiles[name] = readFile(t, directory, name)
+	}
+	storeObjects(t, store, 2, secondSize)
+	testassert.RequireNoError(t, store.Close())
+	labelFile = readFile(t, directory, labelFileName)
+	for name, contents := range staleFiles {
+		testdisk.ReplaceContents(t, filepath.Join(directory, name), contents)
+	}
+	return directory, labelFile
+}
+
+func TestStaleLabelsAfterACloseAreDamageUntilTheyAreReadOrCleared(t *testing.T) {
+	remedies := map[string]func(t *testing.T, store *Store, labelFile []byte){
+		"read after a restart": func(t *testing.T, store *Store, labelFile []byte) {
+			testassert.RequireNoError(t, store.Close())
+			testdisk.ReplaceContents(t, filepath.Join(store.allocator.directory, labelFileName), labelFile)
+		},
+		"released":  func(_ *testing.T, store *Store, _ []byte) { store.ReleaseUnlabelledSpace() },
+		"discarded": func(t *testing.T, store *Store, _ []byte) { testassert.RequireNoError(t, store.DiscardDamagedLabels()) },
+		"cleared":   func(t *testing.T, store *Store, _ []byte) { testassert.RequireNoError(t, store.ClearZeroedLabels()) },
+		"cleared after a batch and Close": func(t *testing.T, store *Store, _ []byte) {
+			storeObjects(t, store, 3, 100)
+			requireEqual(t, "HasZeroedLabels after a batch and a kill", openCopiedStore(t, store.allocator.directory).HasZeroedLabels(), true)
+			testassert.RequireNoError(t, errors.Join(store.Close(), RemoveMarkedFile(store.allocator.directory)))
+		},
+	}
+	for name, applyRemedy := range remedies {
+		t.Run(name, func(t *testing.T) {
+			directory, labelFile := createStaleStore(t, 100, labelFileName)
+			store, _ := openTestStore(t, directory, Options{})
+			testassert.RequireNoError(t, store.Close())
+			store, _ = openTestStore(t, directory, Options{})
+			requireEqual(t, "HasZeroedLabels", store.HasZeroedLabels(), true)
+			requireEqual(t, "HasUnverifiedSlots", store.GetUsage().HasUnverifiedSlots, true)
+			applyRemedy(t, store, labelFile)
+			requireEqual(t, "HasZeroedLabels after the remedy", openCopiedStore(t, directory).HasZeroedLabels(), false)
+		})
+	}
+}
+
+func TestStaleChecksumAfterAClosePermitsNoOverwrite(t *testing.T) {
+	const quotaBytes = 4 << 20
+	directory, _ := createStaleStore(t, quotaBytes/2, labelFileName, checksumFileName)
+	openTestStore(t, directory, Options{}) // The peer is killed after this start.
+	store, _ := openTestStore(t, directory, Options{QuotaBytes: quotaBytes})
+	store.RetainUnlabelledSpace(true)
+	testassert.RequireErrorIs(t, writeBatch(store, createLabels(6, quotaBytes*3/4)), ErrFull)
+}
+
+// Each case keeps the modification time of the label file, as a power failure or a coarse clock can.
+func TestHealthyStoreContradictsNoCloseRecord(t *testing.T) {
+	interruptions := map[string]func(*testing.T, *Store, *unreliableFile, []protocol.Label){
+		"failed batch": func(t *testing.T, store *Store, file *unreliableFile, _ []protocol.Label) {
+			file.alterWrite = func([]byte, int64) error { return syscall.ENOSPC }
+			testassert.RequireErrorIs(t, writeBatch(store, createLabels(6, 100)), syscall.ENOSPC)
+			testassert.RequireNoError(t, store.Close())
+		},
+		"running batch": func(t *testing.T, store *Store, _ *unreliableFile, _ []protocol.Label) {
+			writer := testassert.RequireValue(writeBytes(store, createLabels(6, 100)))
+			testassert.RequireNoError(t, errors.Join(writer.writeSlots(testStoredAt), store.Close()))
+		},
+		"running wipe": func(t *testing.T, store *Store, _ *unreliableFile, labels []protocol.Label) {
+			handles := store.findCopies(testGroup, getRefs(labels[0]))
+			store.updateCopies(handles, func(stored *storedCopy) { stored.isWiping = true })
+			testassert.RequireNoError(t, errors.Join(store.overwriteSlots(handles, store.labels.beginWrites()), store.Close()))
+		},
+		"power failure in the first batch": func(t *testing.T, store *Store, _ *unreliableFile, _ []protocol.Label) {
+			testassert.RequireNoError(t, testassert.RequireValue(writeBytes(store, createLabels(6, 100))).writeSlots(testStoredAt))
+		},
+	}
+	for name, interrupt := range interruptions {
+		t.Run(name, func(t *testing.T) {
+			directory, labels := createStoreWithIdleSpace(t, 100)
+			labelPath := filepath.Join(directory, labelFileName)
+			closedAt := testassert.RequireValue(os.Stat(labelPath)).ModTime()
+			store, file := openUnreliableStore(t, directory, labelFileName)
+			interrupt(t, store, file, labels)
+			if !store.checksum.isClosed {
+				testassert.RequireNoError(t, os.Chtimes(labelPath, time.Time{}, closedAt))
+			}
+			restarted, _ := openTestStore(t, directory, Options{})
+			requireEqual(t, "MayLackLabels", restarted.MayLackLabels(), true)
+			requireEqual(t, "HasZeroedLabels", restarted.HasZeroedLabels(), false)
+		})
+	}
+}
+
+func TestWriteByAnEarlierReleaseInvalidatesTheCloseRecord(t *testing.T) {
+	for _, clockOffset := range []time.Duration{time.Hour, -time.Hour} {
+		directory, _ := createStaleStore(t, 100, labelFileName)
+		testassert.RequireNoError(t, os.Chtimes(filepath.Join(directory, labelFileName), time.Time{}, time.Now().Add(clockOffset)))
+		store, _ := openTestStore(t, directory, Options{})
+		requireEqual(t, "HasZeroedLabels", store.HasZeroedLabels(), false)
+	}
+}
+
+func TestCloseDuringWritesLeavesNoMismatch(t *testing.T) {
+	directory := t.TempDir()
+	for round := range 100 {
+		store, _ := openTestStore(t, directory, Options{})
+		requireEqual(t, "hasMismatch", store.hasMismatch(), false)
+		store.ReleaseUnlabelledSpace()
+		var writers sync.WaitGroup
+		writers.Go(func() {
+			for transfer := protocol.TransferID(round<<16 + 1); ; transfer++ {
+				labels := createLabels(transfer, 100, 0, 100)
+				if writeBatch(store, labels) != nil || store.Wipe(testGroup, getRefs(labels[0])) != nil {
+					return
+				}
+			}
+		})
+		time.Sleep(time.Duration(round) * 100 * time.Microsecond)
+		testassert.RequireNoError(t, store.Close())
+		writers.Wait()
+	}
+}
