@@ -15,13 +15,23 @@ import (
 // relayedBodyTimeout is the time without a byte after which a read resumes, if need be through the holder's other relay.
 const relayedBodyTimeout = 3 * time.Second
 
-// callGroup sends a command or query to a group until it has an answer, timeout passes or ctx ends.
+// minSuspensionDuration is the delay of a timeout from which the process counts as having been suspended.
+const minSuspensionDuration = 2 * time.Second
+
+// callGroup sends a query to a group until it has an answer, timeout passes or ctx ends.
+// A timeout that has passed while the process was suspended tells nothing about the group, and starts again once.
 func callGroup[Reply protocol.Message](
 	ctx context.Context, c *Client, group GroupID, body protocol.Message, timeout time.Duration,
 ) (Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return session.CallGroup[Reply](ctx, c.session, group, body)
+	for isRepeated := false; ; isRepeated = true {
+		deadline := time.Now().Add(timeout)
+		attemptContext, cancel := context.WithDeadline(ctx, deadline)
+		reply, err := session.CallGroup[Reply](attemptContext, c.session, group, body)
+		cancel()
+		if isRepeated || GetCode(err) != CodeNoMajority || ctx.Err() != nil || time.Since(deadline) < minSuspensionDuration {
+			return reply, err
+		}
+	}
 }
 
 // checkPresence is operation.Client.CheckPresence for a goroutine.

@@ -59,6 +59,30 @@ func TestOverlappingExportsPublishOnlyCompleteFiles(t *testing.T) {
 	expectFileTree(t, destination, testcluster.Documents{"0": documents["b/0"]}) // The killed run's file is gone too.
 }
 
+func TestSuspendedImportRepeatsItsLookup(t *testing.T) {
+	t.Parallel()
+	const timeout = 10 * time.Second
+	cluster, source := startSmallCluster(t, false), t.TempDir()
+	writeFileTree(t, source, testcluster.Documents{"file": []byte("hello")})
+	testassert.RequireNoError(t, os.Symlink("file", filepath.Join(source, "link"))) // Its failure is printed just before the lookup.
+	witnesses := cluster.GetWitnesses(0)
+	command := cluster.NewCommand("import", source, "b", "--json", "--timeout", timeout.String())
+	command.Stderr = nil
+	stderr := testassert.RequireValue(command.StderrPipe())
+	cluster.PausePeers(witnesses[1:]...)
+	testassert.RequireNoError(t, command.Start())
+	testassert.RequireValue(stderr.Read(make([]byte, 1)))
+	time.Sleep(time.Second)
+	testassert.RequireNoError(t, command.Process.Signal(syscall.SIGSTOP))
+	time.Sleep(timeout + 2*time.Second)
+	testassert.RequireNoError(t, command.Process.Signal(syscall.SIGCONT))
+	time.Sleep(500 * time.Millisecond) // No reply may precede the expired timeout.
+	for _, peer := range witnesses[1:] {
+		cluster.ResumePeer(peer)
+	}
+	expectTreeSummary(t, command.WaitForOutput(), 1, treeSummary{CopiedCount: 1, FailedCount: 1})
+}
+
 func TestExportWritesNoTwoDocumentsToOneFile(t *testing.T) {
 	t.Parallel()
 	cluster, destination := startSmallCluster(t, false), t.TempDir()
