@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -67,6 +68,32 @@ func TestStoreThatStartsAtItsDeadlineBlamesNoReceiver(t *testing.T) {
 		c.waitForCondition(time.Minute, "the store has ended", func() bool { return isDone })
 		_, err := write.GetResult()
 		c.assertTrue(err != nil && strings.Contains(err.Error(), "no progress for its timeout"), "the store ended with %v, expected its timeout", err)
+	})
+}
+
+func TestRefusedStoreReportsTheFailureOfTheOnlyReceiverWithRoom(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, minimalShape, func(c *cluster) {
+		const size = 3_000_000
+		receiver := c.hosts[slices.IndexFunc(c.hosts, func(h *host) bool { return !c.isWitness(h, 0) })]
+		for _, h := range c.hosts {
+			if h.downlink.rate = size / 2; h != receiver {
+				h.disk.quota = size
+			}
+		}
+		cl, isDone := c.clients[0], false
+		item := protocol.StoreItem{Object: c.objects[0], Name: protocol.SealedName{}.AppendSegment(c.objects[0][:]), Size: size}
+		write := clientcore.NewWrite(item, &bytes.Reader{}, func() { isDone = true })
+		cl.process.Run(func() { cl.operations.SubmitWrite(write) })
+		c.RunFor(time.Second)
+		receiver.crashPeer(true)
+		receiver.disk.quota = size // Whichever peer is asked last then refuses.
+		receiver.restartPeer()
+		c.waitForCondition(time.Minute, "the store has ended", func() bool { return isDone })
+		_, err := write.GetResult()
+		// The timeout may end the last stream before its refusal.
+		c.assertTrue(err != nil && strings.Contains(err.Error(), "has no storage") == strings.Contains(err.Error(), "a receiver failed"),
+			"the store ended with %v, expected the failure beside any refusal", err)
 	})
 }
 

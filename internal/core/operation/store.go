@@ -65,6 +65,7 @@ type store struct {
 	command      protocol.PrepareStore // One item per write.
 	upload       Upload                // Nil unless a stream is running.
 	streamErr    error                 // Of the latest stream that failed.
+	acceptedErr  error                 // Of the latest one that its receiver did not refuse.
 	failureCount int                   // Of streams.
 	// hasStartedLate means that the latest stream began too close to the deadline for a stall to tell anything about its receiver.
 	hasStartedLate bool
@@ -287,6 +288,11 @@ func (s *store) handleStreamFailure(receiver protocol.PeerID, cause error, progr
 		s.maxWriteCount = (len(s.writes) + 1) / 2
 	}
 	s.streamErr = ClassifyError(protocol.CodeNoReceiver, cause, "no receiver accepted the store")
+	if protocol.GetCode(cause) != protocol.CodeIneligible {
+		s.acceptedErr = cause
+	} else if s.acceptedErr != nil { // The refusal of a full peer must not hide the failure of one that had room.
+		s.streamErr = ClassifyError(protocol.CodeNoReceiver, cause, "a receiver failed (%v), and no other accepted the store", s.acceptedErr)
+	}
 	isCutShort := s.hasStartedLate && s.retrier.isExpired() && protocol.GetCode(cause) == protocol.CodeUnreachable
 	if isCutShort || s.retrier.getRemaining() < -s.getResolutionTimeout() {
 		s.streamErr = ClassifyError(protocol.CodeUnreachable, cause, "the store made no progress for its timeout of %s", s.client.writeTimeout)
