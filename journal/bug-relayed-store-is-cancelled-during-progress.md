@@ -8,4 +8,4 @@
   A small receive buffer on the relay was not built: it would limit fast paths, and still hide seconds of progress if many streams share a slow link.
 - **Cost:** At most two small frames a second for each relayed store. The interval grows by 10 ms with each, and a stream has at most 2,048, because the client reads them only after its last write.
   Until then only a client on Linux notices them. A client or receiver of an earlier release behaves as before.
-- **Test:** `TestSenderSeesProgressAfterTheRelayHasAcknowledgedAllBytes`, `TestStoreContinuesWhileTheRelayDrainsItsBuffer`. Without the fix, the second failed in 2 of 5 runs.
+- **Test:** `TestSenderSeesProgressAfterTheRelayHasAcknowledgedAllBytes`, `TestStoreContinuesWhileTheRelayDrainsItsBuffer`. Without the fix, the second failed in 8 of 8 runs. It was 2 of 5 while it put two peers in danger, which lifts the upload limit of a relay.
