@@ -334,6 +334,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A peer list ignored the second peer of a line](bug-peer-list-ignores-second-peer.md)
 - [A peer that moved to a network without IPv4 stayed unreachable](bug-peer-without-ipv4-keeps-a-dead-address.md)
 - [A read was refused 15 s after its holder had returned at a new address](bug-ping-shares-a-dial-of-an-old-address.md)
+- [A refused `put` named only the full storage of another peer](bug-put-blames-full-peer.md)
 - [An interrupted put in a busy group stayed unresolved](bug-put-in-busy-group-stays-unresolved.md)
 - [A peer outside a group could crash its witnesses for good](bug-raft-input-crashes-witness.md)
 - [A disk that reads slowly could receive no large document](bug-read-back-outlasts-the-stream.md)
@@ -407,11 +408,15 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [An interrupted `rclone ls` made later syncs fail](bug-s3-interrupted-listing-blocks-sync.md)
 - [A key in the form of a marker made a listing loop](bug-s3-key-resembles-marker.md)
 - [`Last-Modified` went backwards](bug-s3-last-modified.md)
+- [The last page of a listing ended the guard after a failed HeadObject](bug-s3-later-page-ends-head-guard.md)
+- [rclone deleted a document if its one refusal was lost](bug-s3-lost-refusal-admits-delete.md)
 - [Clients joined two versions](bug-s3-mixed-download.md)
 - [The write-back of an idle `rclone mount` was refused for good](bug-s3-mount-write-back-stays-refused.md)
+- [`rclone move --update` within the archive deleted the newer document](bug-s3-move-deletes-source-after-failed-head.md)
 - [`rclone move --update` deleted a newer document unread](bug-s3-move-deletes-unread-document.md)
 - [A negative `max-keys` listed nothing](bug-s3-negative-max-keys.md)
 - [A version with an old time continued the download of another](bug-s3-old-time-admits-retry.md)
+- [A slow HeadObject let rclone join two versions](bug-s3-overtaken-lookup-admits-a-retry.md)
 - [`aws s3 cp` could not download a large document from a slow holder](bug-s3-own-ranges-refuse-download.md)
 - [The gateway acknowledged requests of which it ignored a part](bug-s3-partly-understood-requests.md)
 - [rclone deleted an upload whose holder restarted just afterwards](bug-s3-placeholder-fails-upload.md)
@@ -473,6 +478,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A stopping peer gave up after one failed search for a receiver](bug-stop-ends-after-one-search.md)
 - [Beside many small quotas, a stopping peer kept most of its documents](bug-stop-strands-beside-small-quotas.md)
 - [Batches without a receiver starved the others](bug-stuck-batches-take-every-slot.md)
+- [A suspended `import` reported that healthy groups had no majority](bug-suspended-import-blames-majority.md)
 - [A suspended `put` reported that a healthy group had no majority](bug-suspended-put-blames-majority.md)
 - [`revoke` called an administrator "cut off" that kept its access](bug-suspension-ignored-by-earlier-releases.md)
 - [A running peer kept announcing an address that another had taken](bug-swapped-address-is-not-noticed.md)

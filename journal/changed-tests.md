@@ -233,3 +233,10 @@ The checker now accepts exit code 4 with that code only if it has itself killed 
 |---|---|---|
 | `TestEmptiedPeerIsSafeAfterItsRevocationAndARecovery` | Its body became `evacuateEmptiedRevokedPeer`, which a second test shares. | As strict: the same steps, flags, exit codes and timeout. |
 | `fillUnequalQuotas` | Stores may fill 73% of the storage, not 75%. | Stricter. Its five cases filled 66.3 to 71.8% under six seeds each, so the limit cannot be the nominal two thirds. |
+
+## Changed with the lost refusal and the relayed store
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestStoreContinuesWhileTheRelayDrainsItsBuffer` | A quota, not danger, keeps the document off the dialable peers. The store must outlast its timeout. | Without its fix it fails in 8 of 8 runs, not 2 of 5. |
+| `TestRcloneNeitherDeletesNorReadsAfterAFailedHead`, `TestHeadThatEndsAtTheTimeoutOfRcloneRefusesOneDelete` | The call after a refusal succeeds only after a HeadObject. The first test also expects a second refusal without one. | They had required [a bug](bug-s3-lost-refusal-admits-delete.md). |

@@ -32,7 +32,10 @@ func TestRcloneNeitherDeletesNorReadsAfterAFailedHead(t *testing.T) {
 			func() { sendHead("failed", "If-Match: *", http.StatusOK) },
 			func() {
 				sendHead("later", "If-Match: *", http.StatusOK)
-				gateway.repeatRequest(method, "/bucket/key", "", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
+				for range 2 { // The first refusal may be lost.
+					gateway.repeatRequest(method, "/bucket/key", "", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
+				}
+				sendHead("repeated", "If-Match: *", http.StatusOK)
 			},
 		} {
 			gateway.storeObject(t, "/bucket/key", "hello")
@@ -46,6 +49,32 @@ func TestRcloneNeitherDeletesNorReadsAfterAFailedHead(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLaterPageAdmitsNoOverwriteAfterAFailedHead(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	const listingPath = "/bucket?list-type=2&max-keys=1"
+	gateway.storeObject(t, "/bucket/key", "hello")
+	gateway.storeObject(t, "/bucket/last", "hello")
+	_, token := gateway.listPage(t, listingPath, rcloneUserAgent)
+	gateway.repeatRequest(http.MethodHead, "/bucket/key", "", rcloneUserAgent, "If-Match: other").expectResult(t, http.StatusPreconditionFailed, "")
+	gateway.listPage(t, listingPath+"&continuation-token="+token, rcloneUserAgent)
+	gateway.repeatRequest(http.MethodPut, "/bucket/key", "draft", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
+	gateway.listPage(t, listingPath, rcloneUserAgent)
+	gateway.storeObject(t, "/bucket/key", "draft", rcloneUserAgent)
+}
+
+func TestFailedHeadOfADestinationRefusesTheDeleteOfItsSource(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	gateway.storeObject(t, "/bucket/inbox/key", "newer")
+	gateway.storeObject(t, "/bucket/final/key", "older")
+	gateway.listPage(t, "/bucket?list-type=2", rcloneUserAgent)
+	gateway.repeatRequest(http.MethodHead, "/bucket/final/key", "", rcloneUserAgent, "If-Match: other").expectResult(t, http.StatusPreconditionFailed, "")
+	gateway.repeatRequest(http.MethodDelete, "/bucket/inbox/key", "", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
+	gateway.listPage(t, "/bucket?list-type=2", rcloneUserAgent)
+	gateway.repeatRequest(http.MethodDelete, "/bucket/inbox/key", "", rcloneUserAgent).expectResult(t, http.StatusNoContent, "")
 }
 
 // startGatewayAfterCancelledHead returns a gateway to which rclone has closed its connection during a HeadObject of "/bucket/key".
@@ -71,15 +100,19 @@ func TestHeadThatEndsAtTheTimeoutOfRcloneRefusesOneDelete(t *testing.T) {
 	t.Parallel()
 	gateway := startGatewayAfterCancelledHead(t)
 	gateway.repeatRequest(http.MethodDelete, "/bucket/key", "", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
+	gateway.repeatRequest(http.MethodHead, "/bucket/key", "", rcloneUserAgent, "Amz-Sdk-Invocation-Id: repeated").expectResult(t, http.StatusOK, "")
 	gateway.repeatRequest(http.MethodDelete, "/bucket/key", "", rcloneUserAgent).expectResult(t, http.StatusNoContent, "")
 }
 
 func TestKnownIssueInterruptedRcloneFailsOneReadOfAnother(t *testing.T) {
 	t.Parallel()
 	var violation error
-	if response := startGatewayAfterCancelledHead(t).repeatRequest(http.MethodGet, "/bucket/key", "", rcloneUserAgent); response.status == http.StatusConflict {
+	gateway := startGatewayAfterCancelledHead(t)
+	if response := gateway.repeatRequest(http.MethodGet, "/bucket/key", "", rcloneUserAgent); response.status == http.StatusConflict {
 		violation = fmt.Errorf("the read of an intact document gets %s", response.body)
 	}
+	time.Sleep(31 * time.Second) // A mount repeats no lookup.
+	gateway.repeatRequest(http.MethodGet, "/bucket/key", "", rcloneUserAgent).expectBody(t, "hello")
 	testassert.ExpectKnownIssue(t, violation)
 }
 

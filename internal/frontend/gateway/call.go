@@ -33,6 +33,7 @@ type call struct {
 	bucket, key  string
 	caller       callerID
 	response     *responseWriter
+	startedAt    time.Time
 	signedAt     time.Time // On the client's clock.
 	invocationID string    // The same in all attempts of one call of an Amazon SDK; otherwise empty.
 

@@ -29,9 +29,12 @@ type description struct {
 
 // describedVersion identifies contents by their ETag, so that a store of the same contents interrupts no download.
 type describedVersion struct {
-	version  client.Version
-	etagHash uint64
+	version    client.Version
+	etagHash   uint64        // Zero if the caller may have either of two versions.
+	recordedAt time.Duration // Since clockOrigin, because a time.Time would double the size.
 }
+
+var clockOrigin = time.Now()
 
 // descriptionTable has the recent descriptions. The zero value is ready for use.
 type descriptionTable struct {
@@ -51,16 +54,16 @@ func newDescription(caller callerID, name string) description {
 }
 
 // recordLookup takes a version that HeadObject states.
-func (t *descriptionTable) recordLookup(caller callerID, info *client.Info) {
-	t.recordVersion(caller, info, false)
-	t.markUnread(caller, info.Name)
+func (t *descriptionTable) recordLookup(current *call, info *client.Info) {
+	t.recordVersion(current, info)
+	t.markUnread(current.caller, info.Name)
 }
 
 // recordEntry takes a version that a listing states.
-func (t *descriptionTable) recordEntry(caller callerID, name string, entry listing.Entry) {
+func (t *descriptionTable) recordEntry(current *call, name string, entry listing.Entry) {
 	attributes := client.Attributes{CustomETag: entry.ETag, ModifiedAt: time.UnixMilli(entry.ModifiedAt)}
-	t.recordVersion(caller, &client.Info{Name: name, Version: client.Version(entry.Version), Attributes: attributes}, true)
-	t.markUnread(caller, name)
+	t.recordVersion(current, &client.Info{Name: name, Version: client.Version(entry.Version), Attributes: attributes})
+	t.markUnread(current.caller, name)
 }
 
 func (t *descriptionTable) markUnread(caller callerID, name string) {
@@ -69,22 +72,24 @@ func (t *descriptionTable) markUnread(caller callerID, name string) {
 	}
 }
 
-// recordStore takes a version that caller has stored. s3fs goes on reading an open file after its flush.
-func (t *descriptionTable) recordStore(caller callerID, info *client.Info) {
-	if caller.isS3fs() {
-		t.recordVersion(caller, info, false)
+// recordStore takes a version that the call has stored. s3fs goes on reading an open file after its flush.
+func (t *descriptionTable) recordStore(current *call, info *client.Info) {
+	if current.caller.isS3fs() {
+		t.recordVersion(current, info)
 	}
 }
 
-func (t *descriptionTable) recordDownload(caller callerID, info *client.Info) {
-	if caller.isRclone() || caller.isS3fs() || caller.isManagedTransfer {
-		t.recordVersion(caller, info, false)
+func (t *descriptionTable) recordDownload(current *call, info *client.Info) {
+	if caller := current.caller; caller.isRclone() || caller.isS3fs() || caller.isManagedTransfer {
+		t.recordVersion(current, info)
 		t.unreadNames.deleteKey(newDescription(caller, info.Name))
 	}
 }
 
 // recordVersion replaces the latest description, unless info is from a snapshot that is older than it.
-func (t *descriptionTable) recordVersion(caller callerID, info *client.Info, isFromSnapshot bool) {
+// After a call that the description of a later version has overtaken, the caller may be reading either, so neither matches.
+func (t *descriptionTable) recordVersion(current *call, info *client.Info) {
+	caller := current.caller
 	if !caller.isRclone() && !caller.isBotocore() && !caller.isS3fs() {
 		return
 	}
@@ -92,9 +97,17 @@ func (t *descriptionTable) recordVersion(caller callerID, info *client.Info, isF
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	latest, exists := t.versions.findValue(key)
-	if !isFromSnapshot || info.Version >= latest.version && (exists || isRecentVersion(info)) { // Old entries of a listing would displace all others.
-		t.versions.setValue(key, describedVersion{info.Version, maphash.String(setSeed, info.GetETag())}, setGenerationSize)
+	described := describedVersion{info.Version, maphash.String(setSeed, info.GetETag()), time.Since(clockOrigin)}
+	switch isOlder := info.Version < latest.version; {
+	case current.operation == listObjects && (isOlder || !exists && !isRecentVersion(info)): // Old entries of a listing would displace all others.
+		return
+	case isOlder && latest.recordedAt >= current.startedAt.Sub(clockOrigin): // A later call has an older version only after a recovery.
+		if described.etagHash == latest.etagHash {
+			return
+		}
+		described = describedVersion{version: latest.version, recordedAt: latest.recordedAt}
 	}
+	t.versions.setValue(key, described, setGenerationSize)
 }
 
 func isRecentVersion(info *client.Info) bool { return time.Since(info.ModifiedAt) < recentVersionAge }

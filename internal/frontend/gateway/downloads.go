@@ -60,7 +60,7 @@ func (b *backend) startDownload(current *call, reader *client.Reader, deadline t
 		_ = d.Close()
 		return nil, err
 	}
-	b.descriptions.recordDownload(current.caller, &reader.Info)
+	b.descriptions.recordDownload(current, &reader.Info)
 	b.observedLookups.recordLookup(current, http.StatusOK) // The next request of the caller can precede the end of this one.
 	return d, nil
 }

@@ -3,53 +3,91 @@ package gateway
 import (
 	"context"
 	"hash/maphash"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/rclone/gofakes3"
 )
 
 // failedHeadTable has the objects whose HeadObject by rclone has failed. rclone then takes the current time for that of a listed
-// object, so its next read or delete may rest on a false comparison, even after a further HeadObject. The zero value is ready for use.
+// object, so its next read or delete may rest on a false comparison, even after a further HeadObject. So may its delete of
+// the other side of that comparison, which has the same base name. The zero value is ready for use.
 type failedHeadTable struct {
-	mutex         sync.Mutex
-	invocationIDs recentMap[comparedObject, uint64] // The hash of that of the first failed call.
+	mutex    sync.Mutex
+	failures recentMap[comparedObject, failedHead] // By each result of listFailureKeys.
+}
+
+type failedHead struct {
+	name   string // Empty if several objects with one base name have failed.
+	idHash uint64 // Of the invocation ID of the first failed call.
+	// A refusal may not reach rclone. It ends the failure only with the next lookup of refusedName, or after refusalRetryWindow.
+	refusedName string
+	refusedAt   time.Time
+}
+
+// listFailureKeys returns the key of name, and that of all objects with its base name.
+func listFailureKeys(caller callerID, name string) []comparedObject {
+	if !caller.isRclone() {
+		return nil
+	}
+	return []comparedObject{{caller, name}, {caller, name[strings.LastIndexByte(name, '/'):]}}
 }
 
 // recordLookup follows each call. A cancelled one counts, because the caller may have timed out and continued.
 func (t *failedHeadTable) recordLookup(current *call, status int) {
-	if current.operation != headObject || !current.caller.isRclone() {
+	if current.operation != headObject {
 		return
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	object, id := comparedObject{current.caller, current.getName()}, maphash.String(setSeed, current.invocationID)
-	switch failedID, exists := t.invocationIDs.findValue(object); {
-	case !isAnswerStatus(status) && !exists:
-		t.invocationIDs.setValue(object, id, comparisonGenerationSize)
-	case isAnswerStatus(status) && id == failedID:
-		t.invocationIDs.deleteKey(object)
+	name, idHash := current.getName(), maphash.String(setSeed, current.invocationID)
+	for _, key := range listFailureKeys(current.caller, name) {
+		switch failure, exists := t.failures.findValue(key); {
+		case isAnswerStatus(status):
+			if failure.name == name && failure.idHash == idHash || failure.refusedName == name {
+				t.failures.deleteKey(key)
+			}
+		case !exists || failure.refusedName != "":
+			t.failures.setValue(key, failedHead{name: name, idHash: idHash}, 2*comparisonGenerationSize)
+		case failure.name != name:
+			t.failures.setValue(key, failedHead{}, 2*comparisonGenerationSize)
+		}
 	}
 }
 
 // removeFailure follows a listing of name, after which caller compares it again.
-func (t *failedHeadTable) removeFailure(caller callerID, name string) (exists bool) {
-	if !caller.isRclone() {
-		return false
-	}
+func (t *failedHeadTable) removeFailure(caller callerID, name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	_, exists = t.invocationIDs.findValue(comparedObject{caller, name})
-	t.invocationIDs.deleteKey(comparedObject{caller, name})
-	return exists
+	for _, key := range listFailureKeys(caller, name) {
+		if failure, _ := t.failures.findValue(key); failure.name == name || failure.refusedName == name {
+			t.failures.deleteKey(key)
+		}
+	}
 }
 
-// takeRefusal returns an error for the first read or delete after a failure. rclone then repeats its comparison.
-func (t *failedHeadTable) takeRefusal(ctx context.Context, name string) error {
+// takeRefusal returns an error for a read or delete that may rest on a failure. rclone then repeats its comparison.
+func (t *failedHeadTable) takeRefusal(ctx context.Context, name string) (err error) {
 	if err := ctx.Err(); err != nil { // The caller would miss the refusal, and repeat the call.
 		return err
 	}
-	if t.removeFailure(getCall(ctx).caller, name) {
-		return gofakes3.ErrorMessage(errOperationAborted, "a HeadObject of the object by this client has failed: repeat the command")
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	current := getCall(ctx)
+	for _, key := range listFailureKeys(current.caller, name) {
+		switch failure, exists := t.failures.findValue(key); {
+		case !exists, key.name != name && (current.operation != deleteObject || failure.name == name):
+			continue
+		case failure.refusedName == "":
+			failure.refusedName, failure.refusedAt = name, time.Now()
+			t.failures.setValue(key, failure, 2*comparisonGenerationSize)
+		case time.Since(failure.refusedAt) > refusalRetryWindow:
+			t.failures.deleteKey(key)
+			continue
+		}
+		err = gofakes3.ErrorMessagef(errOperationAborted,
+			"a HeadObject by this client of the object, or of one with its base name, has failed: repeat the command, or wait for %s", refusalRetryWindow)
 	}
-	return nil
+	return err
 }

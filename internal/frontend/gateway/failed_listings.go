@@ -16,7 +16,7 @@ const (
 	maxLaterLookupCount      = 1 << 16
 	// maxFailedCallCount limits the calls that one failure counts, and so the refusals of a name that it can cause.
 	maxFailedCallCount = 16
-	// refusalRetryWindow covers the automatic retry of a write whose refusal has not reached the caller.
+	// refusalRetryWindow covers the automatic retry of a call whose refusal has not reached the caller.
 	refusalRetryWindow = 30 * time.Second
 )
 
@@ -52,6 +52,18 @@ type failedCall struct {
 	failedAt time.Time // Of its latest attempt.
 }
 
+// successTimes has the latest successful lookups of one scope.
+type successTimes struct {
+	ended time.Time
+	// singlePage omits listings with several pages: rclone looks the keys of a page up before it requests the next.
+	singlePage time.Time
+}
+
+// isAfter reports whether a success has followed a failure of that depth.
+func (s successTimes) isAfter(depth scopeDepth, failedAt time.Time) bool {
+	return s.singlePage.After(failedAt) || depth != exactName && s.ended.After(failedAt)
+}
+
 // refusedWrite has the refusals of one name. A failed call misleads rclone into at most one upload of each name, because
 // its next attempt repeats the lookup. So each refusal accounts for one failed call, and a write beyond those, such as
 // the write-back of a mount, rests on none.
@@ -66,7 +78,7 @@ type refusedWrite struct {
 type failedListingTable struct {
 	mutex       sync.Mutex
 	failures    map[lookup]failedLookup
-	succeededAt recentMap[lookup, time.Time]    // Only while there are failures.
+	succeededAt recentMap[lookup, successTimes] // Only while there are failures.
 	refusals    recentMap[lookup, refusedWrite] // Likewise.
 }
 
@@ -110,7 +122,7 @@ func (t *failedListingTable) recordRefusal(object lookup) {
 	var failureTimes []time.Time
 	for failure, times := range t.failures {
 		for _, failed := range times.calls {
-			if failure.coversName(object.caller, object.prefix) && !succeededAt.After(failed.failedAt) && failed.failedAt.After(refusal.accountedUntil) {
+			if failure.coversName(object.caller, object.prefix) && !succeededAt.isAfter(failure.depth, failed.failedAt) && failed.failedAt.After(refusal.accountedUntil) {
 				failureTimes = append(failureTimes, failed.failedAt)
 			}
 		}
@@ -121,13 +133,26 @@ func (t *failedListingTable) recordRefusal(object lookup) {
 }
 
 // recordSuccess lets the caller overwrite the names that success covers, until it fails again.
-func (t *failedListingTable) recordSuccess(success lookup) {
+func (t *failedListingTable) recordSuccess(success lookup) { t.recordLastPage(success, true) }
+
+// recordEntry takes a name that caller has listed.
+func (t *failedListingTable) recordEntry(caller callerID, name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.failures, lookup{caller, name, exactName})
+}
+
+func (t *failedListingTable) recordLastPage(success lookup, isFirstPage bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if delete(t.failures, success); len(t.failures) == 0 {
 		return
 	}
-	t.succeededAt.setValue(success, time.Now(), maxLaterLookupCount)
+	times, _ := t.succeededAt.findValue(success)
+	if times.ended = time.Now(); isFirstPage {
+		times.singlePage = times.ended
+	}
+	t.succeededAt.setValue(success, times, maxLaterLookupCount)
 }
 
 // isBlind reports whether the latest lookup of name by caller, which is about to write it, has failed. That restarts the idle timeout.
@@ -146,7 +171,7 @@ func (t *failedListingTable) hasFailure(caller callerID, name string, restartsTi
 	for failure, times := range t.failures {
 		failedAt := times.calls[len(times.calls)-1].failedAt
 		isAccountedFor := !failedAt.After(refusal.accountedUntil) && time.Since(refusal.refusedAt) > refusalRetryWindow
-		if failure.coversName(caller, name) && !succeededAt.After(failedAt) && !isAccountedFor {
+		if failure.coversName(caller, name) && !succeededAt.isAfter(failure.depth, failedAt) && !isAccountedFor {
 			if isFound = true; restartsTimeout {
 				t.failures[failure] = failedLookup{times.calls, time.Now()}
 			}
@@ -155,17 +180,19 @@ func (t *failedListingTable) hasFailure(caller callerID, name string, restartsTi
 	return isFound
 }
 
-func (t *failedListingTable) findLatestSuccess(caller callerID, name string) (latest time.Time) {
+func (t *failedListingTable) findLatestSuccess(caller callerID, name string) (latest successTimes) {
 	for size := range len(name) + 1 {
 		for _, depth := range []scopeDepth{allNames, directoryNames, exactName} {
 			success := lookup{caller, name[:size], depth}
-			if succeededAt, _ := t.succeededAt.findValue(success); success.coversName(caller, name) && succeededAt.After(latest) {
-				latest = succeededAt
+			if times, exists := t.succeededAt.findValue(success); exists && success.coversName(caller, name) {
+				latest = successTimes{getLaterTime(latest.ended, times.ended), getLaterTime(latest.singlePage, times.singlePage)}
 			}
 		}
 	}
 	return latest
 }
+
+func getLaterTime(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 // expireFailures removes the idle failure that covers every caller, or every idle one if isFull.
 func (t *failedListingTable) expireFailures(isFull bool) {
@@ -173,6 +200,6 @@ func (t *failedListingTable) expireFailures(isFull bool) {
 		return (isFull || failure == lookup{}) && time.Since(times.usedAt) > failedListingIdleTimeout
 	})
 	if len(t.failures) == 0 {
-		t.succeededAt, t.refusals = recentMap[lookup, time.Time]{}, recentMap[lookup, refusedWrite]{}
+		t.succeededAt, t.refusals = recentMap[lookup, successTimes]{}, recentMap[lookup, refusedWrite]{}
 	}
 }

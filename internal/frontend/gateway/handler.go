@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/rclone/gofakes3"
 	"github.com/rclone/gofakes3/signature"
@@ -27,7 +28,10 @@ type handler struct {
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	current := &call{method: request.Method, logger: h.config.Logger, caller: getCallerID(request), invocationID: request.Header.Get(invocationIDHeader)}
+	current := &call{
+		method: request.Method, logger: h.config.Logger, caller: getCallerID(request),
+		invocationID: request.Header.Get(invocationIDHeader), startedAt: time.Now(),
+	}
 	// A retained write token references the context, and must not keep the request's buffers alive through it.
 	defer func() { *current = call{} }()
 	defer current.endAttempt()

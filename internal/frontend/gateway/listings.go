@@ -82,7 +82,7 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 		scope := lookup{current.caller, joinName(bucket, prefix.Prefix), depth}
 		b.observedLookups.recordScope(scope)
 		if !page.IsTruncated {
-			b.failedListings.recordSuccess(scope)
+			b.failedListings.recordLastPage(scope, request.Marker == "")
 		}
 	}
 	for _, entry := range page.Entries {
@@ -90,7 +90,8 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 			result.AddPrefix(entry.Key)
 			continue
 		}
-		b.descriptions.recordEntry(current.caller, joinName(bucket, entry.Key), entry)
+		b.descriptions.recordEntry(current, joinName(bucket, entry.Key), entry)
+		b.failedListings.recordEntry(current.caller, joinName(bucket, entry.Key))
 		b.failedHeads.removeFailure(current.caller, joinName(bucket, entry.Key))
 		if current.caller.isRclone() && !b.descriptions.hasPlaceholder(entry.ETag) {
 			b.falseComparisons.recordTrueEntry(current.caller, joinName(bucket, entry.Key))

@@ -30,7 +30,7 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 	if current.operation == headObject {
 		b.falseComparisons.recordLookup(current.caller, &record)
 		b.descriptions.recordPlaceholder(&record)
-		b.descriptions.recordLookup(current.caller, &record.Info)
+		b.descriptions.recordLookup(current, &record.Info)
 	} else {
 		current.hasPlaceholderSource = b.descriptions.hasPlaceholder(getPlaceholderETag(&record.Info))
 	}

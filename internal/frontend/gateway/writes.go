@@ -86,7 +86,7 @@ func (b *backend) storeObject(ctx context.Context, body io.Reader, options clien
 	current.mayBeApplied = err == nil || errors.Is(err, client.ErrOutcomeUnknown)
 	if err == nil {
 		b.falseComparisons.recordStore(current, &info)
-		b.descriptions.recordStore(current.caller, &info)
+		b.descriptions.recordStore(current, &info)
 	} else if errors.Is(err, client.ErrPreconditionFailed) {
 		err = b.explainConflict(ctx, name, err)
 	}

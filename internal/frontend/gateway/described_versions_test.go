@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"custody/client"
+)
+
+func TestOvertakenLookupAdmitsNeitherVersion(t *testing.T) {
+	var table descriptionTable
+	rclone := callerID{userAgent: "rclone/v1"}
+	startCall := func() *call {
+		time.Sleep(time.Millisecond)
+		return &call{caller: rclone, operation: headObject, startedAt: time.Now()}
+	}
+	newInfo := func(version client.Version, etag string) *client.Info {
+		return &client.Info{Name: "bucket/key", Version: version, Attributes: client.Attributes{CustomETag: etag}}
+	}
+	overtaken := startCall()
+	for index, step := range []struct {
+		current      *call // If nil, a call that starts now.
+		info         *client.Info
+		admittedETag string
+	}{
+		{nil, newInfo(3, "b"), "b"},
+		{overtaken, newInfo(2, "b"), "b"},
+		{overtaken, newInfo(1, "a"), ""},
+		{overtaken, newInfo(1, "a"), ""},
+		{overtaken, newInfo(3, "b"), "b"},
+		{nil, newInfo(1, "a"), "a"}, // A recovery has undone the later versions.
+	} {
+		if step.current == nil {
+			step.current = startCall()
+		}
+		table.recordLookup(step.current, step.info)
+		for _, etag := range []string{"a", "b"} {
+			if actual, expected := table.matchesDescription(rclone, newInfo(4, etag)), etag == step.admittedETag; actual != expected {
+				t.Errorf("after step %d, matchesDescription of ETag %q is %t, expected %t", index, etag, actual, expected)
+			}
+		}
+	}
+}
