@@ -28,6 +28,7 @@ func TestRecoveryWithoutALedgerWaitsUntilAZeroedLabelIsReadOrCleared(t *testing.
 			cluster.StartPeer(holder)
 			arguments := []string{"recover-group", "0", "--accept-lost-writes", "--accept-loss"}
 			expectOutputText(t, cluster.RunCommand(arguments...).ExpectExitCode(4).Stderr, holder.ID.String(), "--clear-damage")
+			expectOutputText(t, runOnPeerDirectory(cluster, holder, "doctor").Stdout, "labels read as zeros")
 			switch remedy {
 			case "read":
 				testassert.RequireNoError(t, os.WriteFile(getLabelsPath(holder), labels, 0o600))

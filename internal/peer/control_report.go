@@ -78,6 +78,7 @@ func (p *Peer) createReport() control.Report {
 	copies := p.node.Holder.GetStatus()
 	report.DamagedLabelCount = copies.DamagedLabelCount
 	report.HasUnlabelledBytes = p.node.Holder.IsEmpty() && p.disk.store.GetUsage().HasUnlabelledBytes
+	report.HasZeroedLabels = p.disk.store.HasZeroedLabels()
 	for _, damaged := range copies.Damaged {
 		report.Damaged = append(report.Damaged, control.DamagedCopy{Copy: damaged.Copy, Damage: damaged.Damage})
 	}

@@ -35,6 +35,7 @@ type Report struct {
 	Damaged            []DamagedCopy
 	DamagedLabelCount  int
 	HasUnlabelledBytes bool          // The disk has no copy, but bytes whose labels may have been misread.
+	HasZeroedLabels    bool          // Labels read as zeros or as outdated, so a recovery waits for this peer.
 	WriteError         string        // Of the last wipe, write of the witness log or removal of addresses, or empty.
 	HasSegmentLimit    bool          // The peer has detected an MTU black hole.
 	Observations       []Observation // Only with CheckReachability.

@@ -242,6 +242,9 @@ func checkDisk(directory *datadir.Directory, report *control.Report, damagedLabe
 	case report != nil && report.WriteError != "":
 		return newCheck("disk", health.LevelFailed, "writes fail").
 			withNextStep("free space, or repair the disk (%s)", report.WriteError)
+	case report != nil && report.HasZeroedLabels:
+		return newCheck("disk", health.LevelWarning, "some labels read as zeros or as outdated, so documents may be unavailable, and a recovery waits for this peer").
+			withNextStep("if that lasts 5 minutes, test the disk; 'custody doctor --clear-damage' gives those documents up")
 	}
 	return checkSpace(directory, report)
 }

@@ -15,6 +15,7 @@ type fileSpace struct {
 	file              *os.File
 	minIdleLimit      int64 // The idle bytes that even a nearly empty file may retain.
 	overwritesInPlace bool  // Whether to disable copy-on-write.
+	minLength         int64 // The file shrinks no further, and has a hole instead.
 
 	free      extentSet // Unallocated bytes. The last element extends to maxFileSize.
 	idle      extentSet // Idle pages.
@@ -132,7 +133,7 @@ func (s *fileSpace) releaseIdlePages(targetBytes int64) error {
 		pages.start = max(pages.start, pages.end-fsutil.AlignUp(s.idleBytes-targetBytes, fsutil.PageSize))
 		var err error
 		if pages.start >= busyEnd {
-			err = s.file.Truncate(pages.start)
+			err = s.truncateFile(pages.start)
 		} else {
 			err = fsutil.PunchHole(s.file, pages.start, pages.getLength())
 		}
@@ -144,7 +145,17 @@ func (s *fileSpace) releaseIdlePages(targetBytes int64) error {
 		s.idleBytes -= s.idle.removeExtent(pages)
 	}
 	if s.busyBytes == 0 && s.idleBytes == 0 {
-		return s.file.Truncate(0)
+		return s.file.Truncate(s.minLength)
 	}
 	return nil
+}
+
+// truncateFile deallocates all pages from offset on. Below minLength it can fail with errors.ErrUnsupported.
+func (s *fileSpace) truncateFile(offset int64) error {
+	if offset < s.minLength {
+		if err := fsutil.PunchHole(s.file, offset, s.minLength-offset); err != nil {
+			return err
+		}
+	}
+	return s.file.Truncate(max(offset, s.minLength))
 }

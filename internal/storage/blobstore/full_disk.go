@@ -54,7 +54,7 @@ func (s *fileSpace) deallocatePages(obsolete []extent) (deallocated extentSet) {
 	for _, element := range unneeded {
 		pages, err := element.getInnerPages(), errors.ErrUnsupported
 		if element.end == maxFileSize {
-			err = s.file.Truncate(pages.start)
+			err = s.truncateFile(pages.start)
 		} else if pages.getLength() > 0 {
 			err = fsutil.PunchHole(s.file, pages.start, pages.getLength())
 		}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"syscall"
 	"testing"
 
 	"custody/internal/base/fsutil"
@@ -74,4 +75,29 @@ func TestStoreIsNotMarkedIfItsFileSystemReportsNoHoles(t *testing.T) {
 	store.allocator.isHole = func(*os.File, int64, int64) bool { return false }
 	testassert.RequireNoError(t, store.MarkFreeSlots())
 	requireEqual(t, "isMarked", store.isMarked.Load(), runtime.GOOS != "linux") // Only Linux punches holes.
+}
+
+// A batch of slotsPerPage copies leaves a gap in the object file, and none in the label file.
+func TestEmptiedLabelFileBesideRetainedBytesIsNotLost(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		directory := t.TempDir()
+		store, _ := openTestStore(t, directory, Options{})
+		testassert.RequireNoError(t, store.MarkFreeSlots())
+		labels := storeObjects(t, store, 1, slices.Repeat([]int64{100}, slotsPerPage)...)
+		testassert.RequireNoError(t, store.Close())
+
+		store, file := openUnreliableStore(t, directory, labelFileName)
+		if store.RetainUnlabelledSpace(true); isFull && runtime.GOOS == "linux" {
+			file.alterWrite = func([]byte, int64) error { return syscall.ENOSPC }
+		}
+		testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels...)))
+		testassert.RequireNoError(t, store.Close())
+
+		store, batches := openTestStore(t, directory, Options{})
+		requireEqual(t, "batch count", len(batches), 0)
+		requireEqual(t, "HasUnlabelledBytes", store.GetUsage().HasUnlabelledBytes, true)
+		requireEqual(t, "HasUnverifiedSlots", store.GetUsage().HasUnverifiedSlots, false)
+		store.ReleaseUnlabelledSpace()
+		requireEqual(t, "size of both files", len(readFile(t, directory, labelFileName))+len(readFile(t, directory, objectFileName)), 0)
+	}
 }

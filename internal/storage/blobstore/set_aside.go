@@ -25,6 +25,8 @@ func (a *allocator) loadUnverifiedSlots(marked extentSet) {
 	}
 	if a.labels.busyBytes == 0 && len(a.objects.setAside) > 0 { // The label file was lost, and may be put back.
 		a.unverifiedSlots.addExtent(extent{0, slotSize})
+	} else if len(a.objects.setAside) > 0 {
+		a.labels.minLength = fsutil.PageSize // Otherwise the last wipe would leave those files.
 	}
 	a.publishUsage()
 }
@@ -114,6 +116,7 @@ func (s *Store) freeSetAsideSpace() {
 	if listing := s.listSetAsideSlots(); len(listing.valid)+len(listing.damaged) == 0 {
 		a.labels.freeSetAside()
 		a.objects.freeSetAside()
+		a.labels.minLength = 0
 		a.unmarkedPages, a.unverifiedSlots = a.unverifiedSlots.getOuterPages(), nil
 		// Releasing the free pages makes the accounting exact, because some of them are already holes.
 		// A full file system may refuse; the pages then stay counted.
