@@ -169,6 +169,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Thousands of concurrent deletes had an unknown outcome for good](bug-concurrent-deletes-stay-unknown.md)
 - [Two processes with one key deleted two versions](bug-concurrent-keyed-deletes-apply-twice.md)
 - [A delete of version 0 hid a lost store that a recovery kept](bug-conditional-delete-hides-kept-store.md)
+- [A wipe between a listing and its adoption passed for a fork](bug-confirmed-wipe-shows-a-fork.md)
 - [Two processes with one identity kept running](bug-copied-data-directory-starts.md)
 - [A deleted copy stayed on a holder that found no receiver](bug-copy-without-receiver-never-checked.md)
 - [A damaged label leaked space at each restart](bug-damaged-label-leaks-space.md)
@@ -233,6 +234,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A forged route admits an outsider to a replica, or stops its group (open)](bug-forged-routes.md)
 - [A recovery believed the silence of a forked log](bug-forked-survivor-wipes-only-copies.md)
 - [The former machine of a moved witness vouched for its old copy](bug-former-machine-vouches-for-old-disk.md)
+- [The history of one survivor made the silence of another wipe a store](bug-freshest-history-vouches-for-another.md)
 - [A power failure in a wipe on a full file system lost up to 31 other documents](bug-full-disk-wipe-skips-backup.md)
 - [Peers with full disks crowded out recruitment](bug-full-disks-crowd-out-recruitment.md)
 - [A running gateway never loaded a renewed certificate](bug-gateway-keeps-old-certificate.md)
@@ -330,6 +332,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Periodic overwrites kept a document on one peer](bug-overwrites-keep-holder.md)
 - [One crash of a receiver made a large document late](bug-pace-leaves-no-second-attempt.md)
 - [After a common power failure, the receivers withheld their free space for minutes](bug-paced-start-check-stalls-an-evacuation.md)
+- [The cancelled copy of a partly committed store passes for a fork (open)](bug-partly-committed-store-shows-a-fork.md)
 - [A follower that had been paused delayed an election by 15 s](bug-paused-follower-delays-election.md)
 - [A leader that kept pausing stopped its group](bug-pausing-leader-stops-its-group.md)
 - [A peer list ignored the second peer of a line](bug-peer-list-ignores-second-peer.md)

@@ -35,3 +35,12 @@ One revocation seed paused the witnesses, the holder and the receiver during a `
 The salvage brought the new version, which the finished group kept. The result equals that of a commit just before the pause.
 Those peers cannot tell a revocation from a split, and postponing their wipes would leave replaced copies on the smaller side of every split, so the system is unchanged.
 The check was wrong. It now accepts a missing version only if the superseded generation committed its unanswered delete, or a successor that an unrevoked peer now keeps intact.
+
+## Leads from a reading of the history IDs
+
+| Lead | Result |
+|---|---|
+| `MayChangeRecords` ignored `AssumesFork`. | A quorum read could serve a document whose refusal had committed and was not yet applied. It now counts as a conflict: `TestAssumedForkConflictsWithAReadOfAKeptObject`. |
+| A merge ignores the history of an equally fresh survivor. | If that history differs, [it wiped a store](bug-freshest-history-vouches-for-another.md), as did a less fresh one. If only the other survivor knows its history IDs, they are still ignored, and [an obsolete copy can be kept](bug-unknown-history-keeps-deleted-copies.md). An equal last term and index do not show equal logs after a restore, so they must not vouch for the first survivor's silence. |
+| A wipe is confirmed between `ListCopies` and `Adopt`. | [A needless refusal](bug-confirmed-wipe-shows-a-fork.md), fixed. |
+| A store commits only in part. | [A needless refusal](bug-partly-committed-store-shows-a-fork.md), open. |

@@ -67,7 +67,7 @@ type MergeSurvivor struct {
 	// Histories has one element for each of Logs, in the first page only. The outcomes, as in LedgerSnapshot, may span several pages.
 	Histories             []WriteHistory
 	Outcomes, KeyOutcomes []RequestOutcome
-	HistorySpanEnds       []HistoryPoint // As in LedgerSnapshot, in the last page only.
+	HistorySpanEnds       []HistoryPoint // As in LedgerSnapshot, in the first and the last page.
 }
 
 // WriteHistory lists every store and delete that a replica has applied in one generation, from Start through Applied.

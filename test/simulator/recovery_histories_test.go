@@ -81,9 +81,9 @@ func TestRebuiltGroupWipesADeletedCopyOfTheSurvivingHistory(t *testing.T) {
 	})
 }
 
-// recoverDeleteWithUnknownHistory deletes a document whose holder is off, and rebuilds the group from a survivor without history IDs.
+// deleteBeforeMajorityLoss deletes a document whose holder is off, and leaves one survivor, which has no history IDs.
 // dropsWipe replaces the copy in the list of unconfirmed wipes, as an overflow of that list does.
-func (c *cluster) recoverDeleteWithUnknownHistory(isListedFirst, dropsWipe bool) (holder *host) {
+func (c *cluster) deleteBeforeMajorityLoss(dropsWipe bool) (holder *host) {
 	_, stored := c.storeAfterBackup()
 	holder = c.hostsByID[stored[0].GetHolder()]
 	holder.cutPower()
@@ -94,6 +94,11 @@ func (c *cluster) recoverDeleteWithUnknownHistory(isListedFirst, dropsWipe bool)
 	if state.ResetLogHistory(); dropsWipe {
 		state.GetUnconfirmedWipes()[0].Copy.Object = protocol.ObjectID{15: 0xff}
 	}
+	return holder
+}
+
+func (c *cluster) recoverDeleteWithUnknownHistory(isListedFirst, dropsWipe bool) (holder *host) {
+	holder = c.deleteBeforeMajorityLoss(dropsWipe)
 	c.requirePlan().requireThrough(recovery.StepFinish)
 	c.holdMessages(func(from, to *host, message protocol.Message) bool {
 		return isListedFirst && isGroupRequest[*protocol.CheckCopies](from, to, message)
@@ -110,12 +115,34 @@ func TestSurvivorWithUnknownHistoryWipesACopyThatItHasDeleted(t *testing.T) {
 	t.Parallel()
 	for _, isListedFirst := range []bool{true, false} {
 		runScript(t, restoreShape, func(c *cluster) {
-			holder := c.recoverDeleteWithUnknownHistory(isListedFirst, false)
-			c.assertTrue(len(holder.disk.copies) == 0, "the holder has %d copies, expected 0", len(holder.disk.copies))
-			c.assertResult(c.readFirstObject(), resultNotFound)
-			c.assertTrue(!c.isListingIncomplete(), "the listing is incomplete after an acknowledged delete")
+			c.assertDeleteIsComplete(c.recoverDeleteWithUnknownHistory(isListedFirst, false))
 		})
 	}
+}
+
+func (c *cluster) assertDeleteIsComplete(holder *host) {
+	c.assertTrue(len(holder.disk.copies) == 0, "the holder has %d copies, expected 0", len(holder.disk.copies))
+	c.assertResult(c.readFirstObject(), resultNotFound)
+	c.assertTrue(!c.isListingIncomplete(), "the listing is incomplete after an acknowledged delete")
+}
+
+func TestCopyThatIsWipedBetweenItsListingAndItsAdoptionShowsNoFork(t *testing.T) {
+	t.Parallel()
+	runScript(t, restoreShape, func(c *cluster) {
+		holder := c.deleteBeforeMajorityLoss(false)
+		c.holdMessages(isGroupRequest[*protocol.CheckCopies])
+		holder.startPeer()
+		c.RunFor(10 * time.Second)
+		run := c.requirePlan()
+		run.requireThrough(recovery.StepList)
+		c.passMessages()
+		c.RunFor(time.Minute)
+		c.assertTrue(len(holder.disk.copies) == 0, "the holder has not wiped its copy before the adoption")
+		run.requireFinish()
+		c.RunFor(time.Minute)
+		c.assertDeleteIsComplete(holder)
+		c.assertTrue(len(c.getLeader().node.Witness.GetLedger(0).GetUnconfirmedWipes()) == 0, "the wipe is unconfirmed after the recovery")
+	})
 }
 
 func TestSurvivorWithUnknownHistoryKeepsAForeignCopy(t *testing.T) {

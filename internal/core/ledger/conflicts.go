@@ -8,9 +8,11 @@ import (
 
 // MayChangeRecords reports whether command can change any result of GetRecord. It assumes so of a command that it does not know.
 func MayChangeRecords(command protocol.Message) bool {
-	switch command.(type) {
-	case *protocol.PrepareHandoff, *protocol.PrepareStore, *protocol.Abort, *protocol.ConfirmWipes:
+	switch command := command.(type) {
+	case *protocol.PrepareHandoff, *protocol.PrepareStore, *protocol.Abort:
 		return false
+	case *protocol.ConfirmWipes:
+		return command.AssumesFork
 	default:
 		return true
 	}

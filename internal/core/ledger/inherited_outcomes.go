@@ -127,6 +127,11 @@ func (l *Ledger) compareHistories(merged protocol.WriteHistory, isSuccessorShare
 // so silence only withholds a version. It requires a rebuilt group.
 func (l *Ledger) AssumeFork() { l.recovery.uncomparedBelow = l.getFirstVersion() }
 
+// assumeForkIn is AssumeFork for the versions up to the end of generation.
+func (e *evidence) assumeForkIn(generation protocol.Generation) {
+	e.uncomparedBelow = max(e.uncomparedBelow, protocol.Version(protocol.NewPosition(generation+1, 0)))
+}
+
 func (e *evidence) addForks(forks ...protocol.Position) {
 	e.forks = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.forks, forks))))
 }

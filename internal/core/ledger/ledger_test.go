@@ -33,6 +33,7 @@ type fixture struct {
 	t           *testing.T
 	now         protocol.Timestamp
 	lastRequest uint16
+	leadership  uint64 // Determines the protocol.HistoryID of each command.
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -47,7 +48,7 @@ func (f *fixture) applyCommand(caller protocol.PeerID, command protocol.Command)
 		f.t.Fatal(err)
 	}
 	f.now += 1000
-	entry := &protocol.LogEntry{Caller: protocol.Caller{ID: caller}, Time: f.now, Command: protocol.Operation{Message: command}}
+	entry := &protocol.LogEntry{Caller: protocol.Caller{ID: caller}, Time: f.now, Proposal: f.leadership << 32, Command: protocol.Operation{Message: command}}
 	index := f.GetApplied().GetIndex() + 1
 	verifySnapshots := f.beginPartialSnapshots()
 	reply, twinReply := f.Apply(index, entry), twin.Apply(index, entry)

@@ -56,11 +56,48 @@ func (l *Ledger) inheritSpans(ends []protocol.HistoryPoint, isSelected func(prot
 }
 
 // mergeLogHistory retains the history of each generation's freshest log, which has every command that any survivor of that history has applied.
+// If it lacks one, the other survivor is of another history, so the retained one does not show what the silence of that survivor proves.
 func (l *Ledger) mergeLogHistory(page *protocol.MergeSurvivor) {
-	if len(page.HistorySpanEnds) > 0 {
-		l.inheritSpans(page.HistorySpanEnds, func(generation protocol.Generation) bool {
-			return isFresher(findLog(page.Logs, generation), findLog(l.recovery.logs, generation))
-		})
+	isPageFresher := func(generation protocol.Generation) bool {
+		return isFresher(findLog(page.Logs, generation), findLog(l.recovery.logs, generation))
+	}
+	for _, pageLog := range page.Logs {
+		generation := pageLog.Applied.GetGeneration()
+		freshest, other, otherApplied := l.logHistory.spanEnds, page.HistorySpanEnds, pageLog.Applied
+		if isPageFresher(generation) {
+			freshest, other, otherApplied = other, freshest, findLog(l.recovery.logs, generation).Applied
+		}
+		if slices.ContainsFunc(other, func(end protocol.HistoryPoint) bool {
+			return end.Position.GetGeneration() == generation && end.Position <= otherApplied && isMissingFromSpans(freshest, end)
+		}) {
+			l.recovery.assumeForkIn(generation)
+		}
+	}
+	if len(page.HistorySpanEnds) > 0 && page.End == (protocol.ObjectID{}) {
+		l.inheritSpans(page.HistorySpanEnds, isPageFresher)
+	}
+}
+
+// findSpan returns the index of the first element of ends at or after position, or len(ends).
+func findSpan(ends []protocol.HistoryPoint, position protocol.Position) int {
+	index, _ := slices.BinarySearchFunc(ends, position, func(end protocol.HistoryPoint, position protocol.Position) int {
+		return cmp.Compare(end.Position, position)
+	})
+	return index
+}
+
+// isMissingFromSpans reports whether the log that ends describes has another command at the position of point, or ends before it.
+func isMissingFromSpans(ends []protocol.HistoryPoint, point protocol.HistoryPoint) bool {
+	isInGeneration := func(index int) bool {
+		return 0 <= index && index < len(ends) && ends[index].Position.GetGeneration() == point.Position.GetGeneration()
+	}
+	switch index := findSpan(ends, point.Position); {
+	case point.History == 0:
+		return false
+	case isInGeneration(index):
+		return ends[index].History != 0 && ends[index].History != point.History
+	default:
+		return isInGeneration(index - 1)
 	}
 }
 
@@ -82,6 +119,17 @@ func (l *Ledger) isUnidentifiedEntry(position protocol.Position) bool {
 	return position <= findLog(l.recovery.logs, position.GetGeneration()).Applied && l.GetHistoryID(position) == 0
 }
 
+// NeedsUnconfirmedWipe reports whether RequiresForkAssumption may need the unconfirmed wipe of ref, because a listing of holder may still offer that copy.
+func (l *Ledger) NeedsUnconfirmedWipe(holder protocol.PeerID, ref protocol.CopyRef) bool {
+	return l.IsUnasked(holder) && l.isUnidentifiedEntry(protocol.Position(ref.Transfer))
+}
+
+// listProjectedSpanEnds returns the spans of projected, with the last applied command as a further end, which a merge compares.
+func (l *Ledger) listProjectedSpanEnds(projected projection) []protocol.HistoryPoint {
+	ends, last := projected.logHistory.spanEnds, l.GetLastCommand()
+	return slices.Compact(slices.Insert(slices.Clone(ends), findSpan(ends, last.Position), last))
+}
+
 // GetLastCommand returns the point of the last applied command. Its History is zero if it is unknown.
 func (l *Ledger) GetLastCommand() protocol.HistoryPoint {
 	return l.logHistory.spanEnds[len(l.logHistory.spanEnds)-1]
@@ -90,9 +138,7 @@ func (l *Ledger) GetLastCommand() protocol.HistoryPoint {
 // GetHistoryID returns the HistoryID of the command at position, or zero if it is unknown.
 func (l *Ledger) GetHistoryID(position protocol.Position) protocol.HistoryID {
 	ends := l.logHistory.spanEnds
-	index, _ := slices.BinarySearchFunc(ends, position, func(end protocol.HistoryPoint, position protocol.Position) int {
-		return cmp.Compare(end.Position, position)
-	})
+	index := findSpan(ends, position)
 	if index == len(ends) {
 		return 0
 	}
@@ -101,11 +147,7 @@ func (l *Ledger) GetHistoryID(position protocol.Position) protocol.HistoryID {
 
 // LacksCommand reports whether point is a command of this generation that the ledger is known not to have applied.
 func (l *Ledger) LacksCommand(point protocol.HistoryPoint) bool {
-	if point.History == 0 || point.Position.GetGeneration() != l.applied.GetGeneration() {
-		return false
-	}
-	actual := l.GetHistoryID(point.Position)
-	return point.Position > l.GetLastCommand().Position || actual != 0 && actual != point.History
+	return point.Position.GetGeneration() == l.applied.GetGeneration() && isMissingFromSpans(l.logHistory.spanEnds, point)
 }
 
 // HasCommittedCopy reports whether the ledger records ref on holder, or awaits its wipe there.

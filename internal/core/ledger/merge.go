@@ -101,7 +101,7 @@ func (l *Ledger) CreateMergePages(witness protocol.Member, log UnconfirmedLog) (
 		page := builder.reserveSpace(known.Record.Label.Object, len(encoded))
 		page.Objects = append(page.Objects, *known)
 	}
-	builder.pages[len(builder.pages)-1].HistorySpanEnds = converted.logHistory.spanEnds
+	builder.pages[0].HistorySpanEnds, builder.pages[len(builder.pages)-1].HistorySpanEnds = converted.logHistory.spanEnds, converted.logHistory.spanEnds
 	return builder.pages, nil
 }
 
@@ -189,10 +189,10 @@ func (l *Ledger) mergeExtendedEvidence(page *protocol.MergeSurvivor, merged *evi
 	l.outcomes.addOutcomes(page.Outcomes)
 	l.keys.addOutcomes(page.KeyOutcomes)
 	state.addForks(page.Forks...)
+	l.mergeLogHistory(page)
 	state.uncomparedBelow = max(state.uncomparedBelow, page.UncomparedBelow)
 	merged.logs, merged.forks, merged.uncomparedBelow = page.Logs, state.forks, state.uncomparedBelow
 	state.mergeDoubts(page)
-	l.mergeLogHistory(page)
 }
 
 // decodeEvidence returns evidence that is valid for the objects in the range of page.

@@ -90,7 +90,7 @@ func (l *Ledger) BeginGeneration(route protocol.Route, replaced protocol.Generat
 		state.addLog(protocol.LogSummary{Applied: l.applied, LastTerm: log.LastTerm, LastIndex: projected.applied.GetIndex()})
 	}
 	if len(l.logHistory.foreignTransfers) > 0 {
-		state.uncomparedBelow = max(state.uncomparedBelow, protocol.Version(protocol.NewPosition(l.applied.GetGeneration()+1, 0)))
+		state.assumeForkIn(l.applied.GetGeneration())
 	}
 	inFlight := slices.Clone(l.transfers)
 	l.abandonTransfers()
@@ -111,8 +111,9 @@ func (l *Ledger) BeginGeneration(route protocol.Route, replaced protocol.Generat
 	state.kept.updateVersions(func(known *protocol.KnownVersion) { known.Record.Damage = protocol.CodeUnrecovered })
 	l.applied, l.route, l.lastOutcome, l.lastStore = route.Position, route, 0, route.Position
 	l.outcomes.horizon, l.keys.horizon = route.Position, route.Position
+	spanEnds := l.listProjectedSpanEnds(projected)
 	l.ResetLogHistory()
-	l.inheritSpans(projected.logHistory.spanEnds, func(protocol.Generation) bool { return true })
+	l.inheritSpans(spanEnds, func(protocol.Generation) bool { return true })
 }
 
 // weakenEvidence makes a survivor that has missed the generation of firstVersion withhold what it knows as obsolete,

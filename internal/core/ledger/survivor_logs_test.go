@@ -324,10 +324,17 @@ func TestOpenGroupRefusesALedgerThatItDoesNotAwait(t *testing.T) {
 	f.expectCodes(f.applyCommand(peerA, page), protocol.CodeNotFound)
 }
 
+// applyWrites records count outcomes, and changes no record.
+func (f *fixture) applyWrites(count int) {
+	for range count {
+		applyNext(f.Ledger, writer, &protocol.Delete{Token: f.newToken(), Object: getObjectID("absent")})
+	}
+}
+
 // readAfterAbortedOverwrite aborts an overwrite, rebuilds the group recoveryCount times, and displaces every outcome.
 // It then rebuilds the group from two survivors, of which one lacks missedCount writes, offers both copies, and reads the object.
 func readAfterAbortedOverwrite(t *testing.T, recoveryCount, missedCount int) error {
-	f, witness := newFixture(t), protocol.Member{Peer: witnessPeer, Replica: 1}
+	f := newFixture(t)
 	stored := f.storeObjects(peerA, "a")
 	aborted := f.prepareStore(f.newStore(peerB, "a"))
 	f.applyCommand(peerB, &protocol.Abort{Transfer: aborted})
@@ -336,21 +343,11 @@ func readAfterAbortedOverwrite(t *testing.T, recoveryCount, missedCount int) err
 		f.beginGeneration()
 		f.openGroup()
 	}
-	applyWrites := func(count int) {
-		for range count {
-			token := f.newToken()
-			token.Since = f.applied
-			applyNext(f.Ledger, writer, &protocol.Delete{Token: token, Object: getObjectID("absent")})
-		}
-	}
-	applyWrites(maxOutcomeCount)
-	pages := testassert.RequireValue(f.CreateMergePages(witness, UnconfirmedLog{}))
-	applyWrites(missedCount)
+	f.applyWrites(maxOutcomeCount)
+	outdated := f.cloneFixture()
+	f.applyWrites(missedCount)
 	f.beginGeneration()
-	f.AwaitWitnesses([]protocol.Member{witness})
-	for _, page := range pages {
-		f.applyCommand(witnessPeer, page)
-	}
+	f.mergeLedger(outdated, UnconfirmedLog{})
 	f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{newLabel("a", stored, stored)}})
 	f.applyCommand(writer, &protocol.Adopt{Holder: peerB, Labels: []protocol.Label{newLabel("a", aborted, aborted)}})
 	f.openGroup()

@@ -65,6 +65,9 @@ func (l *Ledger) projectLog(log UnconfirmedLog) projection {
 	for offset := range log.Entries {
 		entry, index := &log.Entries[offset], l.applied.GetIndex()+1+uint64(offset)
 		switch command := entry.Command.Message.(type) {
+		case nil:
+			projected.Skip(index)
+			continue
 		case *protocol.Delete:
 			if recorded := projected.observeRecord(command.Object); recorded != 0 {
 				projected.versions = append(projected.versions, protocol.CopyRef{Object: command.Object, Version: recorded})

@@ -140,8 +140,10 @@ func (s *supervisor) sendWipeNotices() {
 		}
 		reactor.Call(s.reactor, holder, &protocol.Recheck{Group: s.group, Copies: copies}, wipeNoticeInterval, func(_ *protocol.Done, err error) {
 			s.recordNoticeResult(holder, err)
-			if err == nil {
-				s.confirmedWipes = append(s.confirmedWipes, copies...)
+			for _, ref := range copies {
+				if err == nil && !s.leader.GetLedger().NeedsUnconfirmedWipe(holder, ref) {
+					s.confirmedWipes = append(s.confirmedWipes, ref)
+				}
 			}
 		})
 	})

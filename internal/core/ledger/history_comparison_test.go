@@ -1,0 +1,160 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	"custody/internal/protocol"
+	"custody/test/testassert"
+)
+
+func (f *fixture) cloneFixture() *fixture {
+	clone := *f
+	clone.Ledger = f.cloneLedger()
+	return &clone
+}
+
+// mergeLedger merges other, which has the unconfirmed entries of log, into the rebuilt group of f.
+func (f *fixture) mergeLedger(other *fixture, log UnconfirmedLog) {
+	witness := protocol.Member{Peer: witnessPeer, Replica: 1}
+	f.AwaitWitnesses([]protocol.Member{witness})
+	for _, page := range testassert.RequireValue(other.CreateMergePages(witness, log)) {
+		f.applyCommand(witnessPeer, page)
+	}
+}
+
+func (f *fixture) beginGenerationWithLog(log UnconfirmedLog) {
+	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, 1), Members: f.GetRoute().Members}, 0, log)
+}
+
+// adoptStore offers the copy of a store, whose Commit the holder does not remember, and opens the group.
+func (f *fixture) adoptStore(name string, prepared protocol.HistoryPoint) {
+	transfer := protocol.TransferID(prepared.Position)
+	f.applyCommand(writer, &protocol.Adopt{Holder: peerB, Labels: []protocol.Label{newLabel(name, transfer, transfer)}, Origins: []protocol.HistoryPoint{prepared}})
+	f.openGroup()
+}
+
+func (f *fixture) expectKeptStore(name string, prepared protocol.HistoryPoint) {
+	f.t.Helper()
+	f.expectCopyStatus(name, protocol.TransferID(prepared.Position), protocol.TransferID(prepared.Position), protocol.CopyStatusOrphaned)
+	f.expectLookup(name, protocol.CodeUnrecovered)
+}
+
+// newFiller returns an entry that changes no record.
+func newFiller(leadership uint64) protocol.LogEntry {
+	return protocol.LogEntry{Proposal: leadership << 32, Command: protocol.Operation{Message: &protocol.Abort{}}}
+}
+
+// The two histories differ in no write that both survivors have applied.
+func TestSilenceOfAnotherHistoryEndsNoStoreOfTheFreshestLog(t *testing.T) {
+	// With 1,000 names, the merge has several pages.
+	for _, nameCount := range []int{1, 1000} {
+		for _, restoredTerm := range []uint64{2, 3, 4} {
+			for _, fillerCount := range []int{0, 2, 5} {
+				intact, names := newFixture(t), []string{}
+				for index := range nameCount {
+					names = append(names, fmt.Sprint(index))
+				}
+				intact.storeObjects(peerA, names...)
+				restored := intact.cloneFixture()
+				intact.leadership, restored.leadership = 1, 2
+
+				lost := intact.prepareStore(intact.newStore(peerB, "lost"))
+				prepared := intact.GetLastCommand()
+				commit := protocol.LogEntry{Caller: protocol.Caller{ID: peerB}, Proposal: 1 << 32, Command: protocol.Operation{Message: newCommit(lost, "lost")}}
+				log := UnconfirmedLog{LastTerm: 3, Entries: []protocol.LogEntry{commit}}
+				for range fillerCount {
+					log.Entries = append(log.Entries, newFiller(1))
+				}
+				restored.applyCommand(peerA, &protocol.Abort{})
+				restored.storeObjects(peerA, "later")
+
+				intact.beginGenerationWithLog(log)
+				intact.mergeLedger(restored, UnconfirmedLog{LastTerm: restoredTerm, Entries: []protocol.LogEntry{newFiller(2)}})
+				intact.adoptStore("lost", prepared)
+				intact.expectKeptStore("lost", prepared)
+			}
+		}
+	}
+}
+
+// Each survivor has a prefix of one log, and one also has entries of a deposed leader.
+func TestSurvivorsOfOneHistoryShowNoFork(t *testing.T) {
+	entries := []protocol.LogEntry{newFiller(1), {}, newFiller(2), newFiller(2), {}, {}, newFiller(3)}
+	terms := []uint64{1, 1, 2, 2, 2, 4, 5, 5} // Of the last entry of each prefix.
+	type survivor struct {
+		*fixture
+		log UnconfirmedLog
+	}
+	var survivors []survivor
+	f := newFixture(t)
+	for appliedCount := range len(entries) + 1 {
+		for entryCount := appliedCount; entryCount <= len(entries); entryCount++ {
+			survivors = append(survivors, survivor{f.cloneFixture(), UnconfirmedLog{terms[entryCount], entries[appliedCount:entryCount]}})
+		}
+		if appliedCount == 4 {
+			survivors = append(survivors, survivor{f.cloneFixture(), UnconfirmedLog{3, []protocol.LogEntry{{}, newFiller(4), newFiller(4), newFiller(4)}}})
+			withoutHistory := f.cloneFixture()
+			withoutHistory.ResetLogHistory()
+			survivors = append(survivors, survivor{withoutHistory, UnconfirmedLog{terms[5], entries[4:5]}})
+		}
+		if index := f.applied.GetIndex() + 1; appliedCount < len(entries) && entries[appliedCount].Command.Message != nil {
+			f.Apply(index, &entries[appliedCount])
+		} else {
+			f.Skip(index)
+		}
+	}
+	for firstIndex, first := range survivors {
+		for secondIndex, second := range survivors {
+			rebuilt := first.cloneFixture()
+			rebuilt.beginGenerationWithLog(first.log)
+			rebuilt.mergeLedger(second.fixture, second.log)
+			if rebuilt.mergeLedger(f, UnconfirmedLog{LastTerm: 6}); rebuilt.recovery.uncomparedBelow != 0 {
+				t.Fatalf("survivors %d and %d have raised uncomparedBelow to %d, expected 0", firstIndex, secondIndex, rebuilt.recovery.uncomparedBelow)
+			}
+		}
+	}
+}
+
+// A leader that resumes from a snapshot of its memory keeps its history ID.
+func TestOutdatedSurvivorKeepsAStoreThatAResumedLeaderHasLost(t *testing.T) {
+	intact := newFixture(t)
+	resumed := intact.cloneFixture()
+	lost := intact.prepareStore(intact.newStore(peerB, "lost"))
+	prepared := intact.GetLastCommand()
+	intact.commitObjects(peerB, lost, "lost")
+	resumed.applyWrites(2 * maxOutcomeCount)
+	resumed.storeObjects(peerA, "later")
+	resumed.beginGeneration()
+	resumed.mergeLedger(intact, UnconfirmedLog{})
+	resumed.adoptStore("lost", prepared)
+	resumed.expectKeptStore("lost", prepared)
+}
+
+// Only the lost majority has the Commit, which is the origin of both copies of the batch.
+func TestKnownIssueCancelledCopyOfAPartlyCommittedStoreBlocksItsName(t *testing.T) {
+	f := newFixture(t)
+	batch := f.prepareStore(f.newStore(peerB, "committed", "cancelled"))
+	f.storeObjects(peerA, "cancelled")
+	f.deleteObject("cancelled")
+	survivor := f.cloneFixture()
+	f.expectCodes(f.commitObjects(peerB, batch, "committed", "cancelled"), protocol.CodeOK, protocol.CodeSuperseded)
+	survivor.beginGeneration()
+	survivor.applyCommand(writer, &protocol.Adopt{
+		Holder: peerB, Labels: []protocol.Label{newLabel("cancelled", batch, batch)}, Origins: []protocol.HistoryPoint{f.GetLastCommand()},
+	})
+	survivor.openGroup()
+	survivor.applyCommand(writer, &protocol.FinishRecovery{})
+	var violation error
+	if _, err := survivor.GetRecord(getObjectID("cancelled")); err != nil && err.Code == protocol.CodeUnrecovered {
+		violation = fmt.Errorf("the lookup of a deleted object is refused: %w", err)
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestAssumedForkConflictsWithAReadOfAKeptObject(t *testing.T) {
+	f := newFixture(t)
+	if id := getObjectID("a"); !f.MayChangeRecord(&protocol.ConfirmWipes{AssumesFork: true}, id) || f.MayChangeRecord(&protocol.ConfirmWipes{}, id) {
+		t.Error("expected a ConfirmWipes to conflict with a read if and only if it has AssumesFork")
+	}
+}
