@@ -366,6 +366,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`renew` exited with 0 without renewing a long-absent holder](bug-renew-omits-expired-peer.md)
 - [`renew` with a slow clock replaced a valid profile by an expired one](bug-renew-shortens-certificates.md)
 - [An incomplete `renew` did not publish the list of credentials](bug-renew-skips-credential-publication.md)
+- [The tenth recovery of a group never finished](bug-repeated-recoveries-multiply-horizons.md)
 - [The pause of the rereads outlasted the disk's fault (narrowed)](bug-reread-pause-outlasts-a-repair.md)
 - [An intact spare rescued nothing in an archive of the minimum size](bug-rescue-needs-third-peer.md)
 - [A peer that returned with its clock behind was not told of its lost copies](bug-restart-passes-for-refutation.md)

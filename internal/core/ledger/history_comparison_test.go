@@ -158,3 +158,22 @@ func TestAssumedForkConflictsWithAReadOfAKeptObject(t *testing.T) {
 		t.Error("expected a ConfirmWipes to conflict with a read if and only if it has AssumesFork")
 	}
 }
+
+func TestRepeatedRecoveriesLeaveOneHorizonForEachGeneration(t *testing.T) {
+	f := newFixture(t)
+	for generationCount := 1; generationCount <= 12; generationCount++ {
+		behind := f.cloneFixture()
+		deleted := f.storeObjects(peerA, "a")
+		f.deleteObject("a")
+		survivor := f.cloneFixture()
+		f.Ledger = behind.cloneLedger()
+		f.beginGeneration()
+		f.mergeLedger(survivor, UnconfirmedLog{})
+		f.mergeLedger(behind, UnconfirmedLog{})
+		f.openGroup()
+		f.applyCommand(writer, &protocol.FinishRecovery{})
+		if f.expectCopyStatus("a", deleted, deleted, obsolete); len(f.recovery.horizons) != generationCount {
+			t.Fatalf("the ledger has %d horizons, expected %d", len(f.recovery.horizons), generationCount)
+		}
+	}
+}

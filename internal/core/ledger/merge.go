@@ -172,7 +172,8 @@ func (l *Ledger) mergeSurvivor(page *protocol.MergeSurvivor, mergeObjects func(*
 	mergeObjects(page, &merged)
 	state.mergeExceptions(page, &merged)
 	if page.End == (protocol.ObjectID{}) {
-		state.base, state.horizons = max(state.base, merged.base), slices.Concat(state.horizons, merged.horizons)
+		state.base = max(state.base, merged.base)
+		state.addHorizons(merged.horizons...)
 		state.withheldBelow, l.lastOutcome = max(state.withheldBelow, merged.withheldBelow), l.applied
 		state.unprovenBelow = max(state.unprovenBelow, merged.unprovenBelow)
 		for _, log := range merged.logs {

@@ -85,7 +85,8 @@ func (l *Ledger) BeginGeneration(route protocol.Route, replaced protocol.Generat
 	}
 	state.isActive = true
 	l.upgradeRecovery()
-	state.retainsEvidence, state.horizons = false, append(state.horizons, l.lastStore)
+	state.retainsEvidence = false
+	state.addHorizons(l.lastStore)
 	if state.isExtended, state.replaced = true, replaced; l.applied != 0 {
 		state.addLog(protocol.LogSummary{Applied: l.applied, LastTerm: log.LastTerm, LastIndex: projected.applied.GetIndex()})
 	}

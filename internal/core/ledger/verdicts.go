@@ -40,6 +40,15 @@ func (e *evidence) raiseTombstone(id protocol.ObjectID, minVersion protocol.Vers
 	}
 }
 
+// addHorizons retains only the highest horizon of each generation.
+func (e *evidence) addHorizons(added ...protocol.Position) {
+	horizons := slices.Concat(e.horizons, added)
+	slices.SortFunc(horizons, func(left, right protocol.Position) int {
+		return cmp.Or(cmp.Compare(left.GetGeneration(), right.GetGeneration()), cmp.Compare(right, left))
+	})
+	e.horizons = slices.Clone(slices.CompactFunc(horizons, func(left, right protocol.Position) bool { return left.GetGeneration() == right.GetGeneration() }))
+}
+
 // isDecided reports whether a surviving replica knew the outcome of a transfer for one object.
 func (e *evidence) isDecided(id protocol.ObjectID, transfer protocol.TransferID) bool {
 	position := protocol.Position(transfer)
