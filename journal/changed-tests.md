@@ -240,3 +240,9 @@ The checker now accepts exit code 4 with that code only if it has itself killed 
 |---|---|---|
 | `TestStoreContinuesWhileTheRelayDrainsItsBuffer` | A quota, not danger, keeps the document off the dialable peers. The store must outlast its timeout. | Without its fix it fails in 8 of 8 runs, not 2 of 5. |
 | `TestRcloneNeitherDeletesNorReadsAfterAFailedHead`, `TestHeadThatEndsAtTheTimeoutOfRcloneRefusesOneDelete` | The call after a refusal succeeds only after a HeadObject. The first test also expects a second refusal without one. | They had required [a bug](bug-s3-lost-refusal-admits-delete.md). |
+
+## Changed with the comparison of the survivors' history IDs
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestMutationsAreCaught` | Three mutations that run without history IDs also run without their comparison in a merge. | That comparison detects the forks that the mutated rule misses. The rule remains for survivors of earlier releases. |

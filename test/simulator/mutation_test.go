@@ -27,6 +27,7 @@ type mutation struct {
 // withoutHistoryIDs removes the evidence of a fork that history IDs give a recovery.
 var withoutHistoryIDs = []mutation{
 	{file: "core/ledger/log_history.go", original: "!l.recovery.isExtended || origin.History == 0 ||", replacement: "true ||"},
+	{file: "core/ledger/recovery.go", original: "l.listProjectedSpanEnds(projected)", replacement: "l.listProjectedSpanEnds(projected)[:0]"},
 	{file: "core/multiraft/foreign_copies.go", original: "return rolledBackCount >", replacement: "return false && rolledBackCount >"},
 }
 
@@ -434,7 +435,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "outcomes after a pending transfer forgotten", file: "core/ledger/recovery.go", tests: "FollowsAPendingTransfer",
-		original: "append(state.horizons, l.lastStore)", replacement: "state.horizons",
+		original: "state.addHorizons(l.lastStore)", replacement: "",
 	},
 	{
 		name: "unapplied delete ignored", file: "core/multiraft/superseded.go", tests: "SurvivorHasNotApplied",
