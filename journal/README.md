@@ -403,6 +403,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Three deviations from S3](bug-s3-compatibility.md)
 - [The token of a delete replayed a failure](bug-s3-delete-token.md)
 - [The new metadata of a depositor was dropped](bug-s3-depositor-metadata.md)
+- [rclone 1.60 took a document for an empty directory](bug-s3-document-becomes-empty-directory.md)
 - [After its own listing, boto3 joined two versions](bug-s3-earlier-lookup-admits-a-retry.md)
 - [After a failed HeadObject, rclone deleted a document or a newer file](bug-s3-failed-head-dates-document-now.md)
 - [rclone overwrote a document after a failed HeadObject](bug-s3-failed-head-overwrites.md)

@@ -77,6 +77,19 @@ func TestFailedHeadOfADestinationRefusesTheDeleteOfItsSource(t *testing.T) {
 	gateway.repeatRequest(http.MethodDelete, "/bucket/inbox/key", "", rcloneUserAgent).expectResult(t, http.StatusNoContent, "")
 }
 
+// The gateway may have missed the HeadObject after whose failure rclone 1.60 sends this listing.
+func TestRcloneListsNoObjectAsAnEmptyDirectory(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	const listingPath = "/bucket?list-type=2&delimiter=%2F&prefix=key%2F"
+	gateway.listPage(t, listingPath, rcloneUserAgent)
+	gateway.storeObject(t, "/bucket/key", "")
+	gateway.repeatRequest(http.MethodGet, listingPath, "", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
+	gateway.listPage(t, listingPath)
+	gateway.storeObject(t, "/bucket/key/inner", "hello", rcloneUserAgent)
+	gateway.listPage(t, listingPath, rcloneUserAgent)
+}
+
 // startGatewayAfterCancelledHead returns a gateway to which rclone has closed its connection during a HeadObject of "/bucket/key".
 func startGatewayAfterCancelledHead(t *testing.T) *s3Gateway {
 	t.Helper()

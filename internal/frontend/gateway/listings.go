@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"regexp"
@@ -60,7 +62,9 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 	switch {
 	case err != nil:
 	case len(page.Entries) == 0:
-		err = b.buckets.confirmBucket(ctx, bucket)
+		if err = b.buckets.confirmBucket(ctx, bucket); err == nil && current.caller.isRclone() && request.Marker == "" {
+			err = b.checkEmptyDirectory(ctx, bucket, prefix.Prefix)
+		}
 	case current.caller.isS3fs(): // An empty page is harmless, and precedes each rename onto a file.
 		err = b.checkFallbackLookup(ctx, bucket, prefix.Prefix)
 	case strings.HasSuffix("/"+prefix.Prefix, "/locks/"):
@@ -102,6 +106,20 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 		})
 	}
 	return result, nil
+}
+
+// checkEmptyDirectory returns an error if an object has the name of the directory prefix. rclone 1.60 takes
+// its argument for a directory if its HeadObject fails, and would succeed with nothing as the source.
+func (b *backend) checkEmptyDirectory(ctx context.Context, bucket, prefix string) error {
+	key, isDirectory := strings.CutSuffix(prefix, "/")
+	if !isDirectory || key == "" {
+		return nil
+	}
+	_, err := b.client.StatRecord(ctx, joinName(bucket, key))
+	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) {
+		return nil
+	}
+	return cmp.Or(err, gofakes3.ErrorMessagef(errOperationAborted, "%q is an object, expected a directory: repeat the command, without a final slash", key))
 }
 
 var resticLockPattern = regexp.MustCompile("(^|/)locks/[0-9a-f]{64}$")
