@@ -401,6 +401,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [An aborted upload replaced the object](bug-s3-aborted-upload.md)
 - [boto3 kept the tail of a broken download](bug-s3-boto3-keeps-tail.md)
 - [Three deviations from S3](bug-s3-compatibility.md)
+- [`rclone sync --delete-during` deletes the originals if a listing is refused (open)](bug-s3-delete-during-refused-listing.md)
 - [The token of a delete replayed a failure](bug-s3-delete-token.md)
 - [The new metadata of a depositor was dropped](bug-s3-depositor-metadata.md)
 - [rclone 1.60 took a document for an empty directory](bug-s3-document-becomes-empty-directory.md)

@@ -6,4 +6,4 @@
 - **Fix:** That client may only create objects under the prefix until it lists it.
 - **Cost:** Overwrites get 409 meanwhile.
 - **Test:** `TestGatewayAndTokensReportWhatWasStored`.
-- **Still open:** The listing of a second rclone on the same machine ends the guard. Its requests equal those of the first one's retry, which must end it. `TestKnownIssueGatewayForgetsAFailedListing`. A restart has [its own rule](bug-s3-restart-forgets-guards.md).
+- **Still open:** The listing of a second rclone on the same machine ends the guard. Its requests equal those of the first one's retry, which must end it, and [identifying the process](bug-s3-failed-head-dates-document-now.md) failed. `TestKnownIssueGatewayForgetsAFailedListing`. A restart has [its own rule](bug-s3-restart-forgets-guards.md).

@@ -129,6 +129,43 @@ func TestKnownIssueInterruptedRcloneFailsOneReadOfAnother(t *testing.T) {
 	testassert.ExpectKnownIssue(t, violation)
 }
 
+func TestKnownIssueSecondRcloneEndsTheGuardAfterAFailedHead(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	deleteAfterListing := func(key, listingAgent string) s3Response {
+		gateway.storeObject(t, "/bucket/"+key, "hello")
+		gateway.listPage(t, "/bucket", rcloneUserAgent)
+		gateway.repeatRequest(http.MethodHead, "/bucket/"+key, "", rcloneUserAgent, "If-Match: other").expectResult(t, http.StatusPreconditionFailed, "")
+		gateway.listPage(t, "/bucket", listingAgent)
+		return gateway.repeatRequest(http.MethodDelete, "/bucket/"+key, "", rcloneUserAgent)
+	}
+	deleteAfterListing("guarded", "User-Agent: rclone/second").expectResult(t, http.StatusConflict, "OperationAborted")
+	var violation error
+	if deleteAfterListing("key", rcloneUserAgent).status == http.StatusNoContent {
+		violation = errors.New("after the listing of another process, a client whose HeadObject has failed deleted the document")
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestKnownIssueRcloneDeletesDuringARefusedListing(t *testing.T) {
+	t.Parallel()
+	rclone, directory := findTool(t, "rclone"), t.TempDir()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	gateway.storeObject(t, "/bucket/key", "hello")
+	writeFileTree(t, directory, testcluster.Documents{"key": []byte("hello")})
+	gateway = startGateway(t, cluster.GetClientProfilePath(), "--timeout", "3s")
+	cluster.PausePeers(cluster.GetPeers()...)
+	syncOriginals := func(deleteFlag string) error {
+		_, err := gateway.tryTool(nil, rclone, "sync", deleteFlag, "custody:bucket", directory,
+			"--retries", "1", "--low-level-retries", "1", "--config", gateway.writeConfig("rclone"))
+		testassert.RequireErrorText(t, err, "ServiceUnavailable")
+		_, err = os.Stat(filepath.Join(directory, "key"))
+		return err
+	}
+	testassert.RequireNoError(t, syncOriginals("--delete-after"))
+	testassert.ExpectKnownIssue(t, syncOriginals("--delete-during"))
+}
+
 func TestKnownIssueRcloneDiscardsANewerFileAfterAFailedHead(t *testing.T) {
 	t.Parallel()
 	rclone, source := findTool(t, "rclone"), t.TempDir()
