@@ -224,7 +224,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A failed renewal left a port mapping on the router](bug-failed-renewal-forgets-mapping.md)
 - [`credentials` showed the expiry of a renewal that had failed](bug-failed-renewal-is-recorded.md)
 - [After a failed wipe the last intact copy could not be rescued](bug-failed-wipe-blocks-rescue.md)
-- [Failing receivers were chosen for ever beside a slow one that worked](bug-failing-fast-receivers-hide-a-slow-one.md)
+- [Partly open: failing receivers were chosen for ever beside a slow one that worked](bug-failing-fast-receivers-hide-a-slow-one.md)
 - [A failing receiver won each search, and unused reservations filled the good one](bug-failing-receiver-answers-first.md)
 - [A peer whose streams always failed declared no fault](bug-failing-streams-declare-no-fault.md)
 - [A leader's fast clock hid an overdue document](bug-fast-clock-hides-overdue.md)
@@ -362,7 +362,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A relay test failed when its process was paused](bug-relay-test-race.md)
 - [A store through a relay was cancelled while its bytes were moving](bug-relayed-store-is-cancelled-during-progress.md)
 - [Two live voters of three elected nobody after a removal](bug-removal-known-to-one-follower.md)
-- [Open: a removed witness keeps its log beside two broken links](bug-removed-witness-keeps-its-log.md)
+- [Narrowed: a removed witness kept its log beside two broken links](bug-removed-witness-keeps-its-log.md)
 - [`renew` exited with 0 without renewing a long-absent holder](bug-renew-omits-expired-peer.md)
 - [`renew` with a slow clock replaced a valid profile by an expired one](bug-renew-shortens-certificates.md)
 - [An incomplete `renew` did not publish the list of credentials](bug-renew-skips-credential-publication.md)

@@ -9,6 +9,8 @@
   The leader now asks the holder to ping the one eligible non-witness, if any, and then each follower, with the existing `ProbePeer`. It releases the first that answers, if that is a follower.
 - **Open:** A group of three cannot shrink: two voters survive no failure. Nor does a group shrink beside a peer that is only full, because the directory does not show that.
   Sending to a witness would close both, and break the requirement that witnesses hold no data of their group.
-  A leader does not release itself, so a holder that reaches only the leader waits. A holder that the leader cannot ask gets the first follower, as before.
+  A holder that reaches only the leader waits, and no release can help it. It needs a witness to take its `PrepareHandoff` and another peer to take the copy, and reaches one peer for both.
+  A released leader would forward no request: only a witness may vouch for a caller, or a seized peer could act as any holder.
+  A holder that the leader cannot ask gets the first follower, as before.
 - **Cost:** Up to one probe for each follower every 10 s, in a group with an evacuating holder and fewer than two eligible non-witnesses. After a release, a group of five survives one failure instead of two. The evacuation first waits until the peer that is off is listed as absent: it took 13 s in all, and 9 s under the alert.
 - **Test:** `TestGroupReleasesAWitnessAsTheOnlyReceiverOfAnEvacuation`, `TestGroupReleasesAWitnessForALeavingHolder`, `TestGroupReleasesAWitnessThatTheHolderReaches`, `TestGroupReleasesAWitnessIfTheOnlyReceiverIsUnreachableFromTheHolder`, `TestGroupReleasesASecondWitnessIfTheFirstBecomesUnreachable`, `TestKnownIssueEvacuationWaitsBesideThreeWitnesses`, `TestKnownIssueEvacuationWaitsIfTheHolderReachesOnlyTheLeader`, `TestKnownIssueEvacuationFillsEveryPeerButAWitness`.

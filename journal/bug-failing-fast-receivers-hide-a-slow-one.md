@@ -1,8 +1,13 @@
-# Failing receivers were chosen for ever beside a slow one that worked
+# Partly open: failing receivers were chosen for ever beside a slow one that worked
 
 - **Found by:** Further seeds of `TestLastingFaultSeeds` (8002009), in the simulator.
 - **Symptom:** A holder sent 45 streams to two peers that failed each, and never one to the only working receiver. It broke P5.
 - **Cause:** The document would have made that receiver late. The search for a faster peer then outranked the rule that a failed receiver goes last, and so did the order among peers that had declined.
 - **Failed attempt (8d4ca2f):** Once a batch had backed off twice, a failed receiver followed every other. An independent tester showed that two ordinary outages of 25 s then sent 4 MB documents to a peer with 200 kbit/s, where they became overdue. That needs no faulty receiver, so the change was undone.
-- **Not tried:** Counting only the streams that fail while the holder reaches its group.
-- **Test:** `TestKnownIssueFailingFastReceiversHideASlowOne`.
+- **Fix:** A failure counts against a receiver only if its own reply names it, which no outage of the holder causes. After 10 s of such failures, a batch that has failed twice first searches without that receiver, and then with it.
+  An evacuation also counts broken streams, because a late document is better than one on a disk in danger.
+  On real processes, a peer in danger had kept 12 MB for the 90 s of the test, beside one receiver with a file size limit and one with 2 Mbit/s. It is now safe after 13 to 14 s.
+- **Open:** In rotation, a stream that stalls does not show whose link has failed, so it does not count. Whether the group answers afterwards is no evidence either: the link may have returned just then.
+- **Cost:** A second search, if the first finds nothing. An evacuation whose own link keeps failing can send a document to a peer on which it is late.
+- **Test:** `TestSlowReceiverIsChosenIfEveryFastOneRefusesItsStreams`, `TestEvacuationChoosesASlowReceiverIfTheFastOnesStall`, `TestKnownIssueStallingFastReceiversHideASlowOne`.
+  `TestOutagesOfAHolderSendNoDocumentToASlowReceiver` fails if every failure counts.

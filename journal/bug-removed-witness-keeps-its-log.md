@@ -1,8 +1,11 @@
-# Open: a removed witness keeps its log beside two broken links
+# Narrowed: a removed witness kept its log beside two broken links
 
 - **Found by:** An independent tester of recent fixes, on real processes. 71a83a0 does the same.
 - **Symptom:** Among seven peers, a witness in danger lacked its links to the leader and one follower. The group removed it after 3 s, but it became safe only after the heal.
-- **Cause:** A replica deletes its log once a majority of the new voters tells it that they have saved its removal. It reached two of four.
-- **Not built:** Accepting half of the voters, or answers that others pass on. Either changes the rule that permits erasing a log, and must first pass `spec/restart.pml`. There was no time for that.
-- **Cost:** None.
-- **Test:** `TestKnownIssueRemovedWitnessKeepsItsLogBesideTwoCutLinks`.
+- **Cause:** A replica deleted its log once a majority of the new voters told it that they had saved its removal. It reached two of four.
+- **Fix:** Within a generation, half of four or six voters suffice. One answer already proves that the removal has committed; the others only keep the group able to elect without the removed voter.
+  Every majority of the new voters includes one of that half, as it does of three among five, and the rest adopt its commit index. Three of four are also a majority of the former five.
+  `spec/restart.pml` has no removal, so it does not check this. On real processes the witness is now safe after 4 s, in 6 of 6 runs.
+- **Open:** A witness that reaches fewer than half. An answer that others pass on would need a new message.
+- **Cost:** If those two of four voters are lost for good just afterwards, the recovery has one survivor fewer.
+- **Test:** `TestRemovedWitnessDeletesItsLogBesideTwoCutLinks`, `TestGroupOutlivesItsLeaderIfOnlyHalfHaveAppliedARemoval`, `TestKnownIssueRemovedWitnessKeepsItsLogBesideThreeCutLinks`.

@@ -246,3 +246,10 @@ The checker now accepts exit code 4 with that code only if it has itself killed 
 | Test | Change | Reason |
 |---|---|---|
 | `TestMutationsAreCaught` | Three mutations that run without history IDs also run without their comparison in a merge. | That comparison detects the forks that the mutated rule misses. The rule remains for survivors of earlier releases. |
+
+## Changed with two narrowed stalls
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestKnownIssueFailingFastReceiversHideASlowOne` | Its unchanged case must pass, as `TestSlowReceiverIsChosenIfEveryFastOneRefusesItsStreams`. | [Fixed.](bug-failing-fast-receivers-hide-a-slow-one.md) A new known issue has stalled streams. |
+| `TestKnownIssueRemovedWitnessKeepsItsLogBesideTwoCutLinks` | Its case must pass under every seed, as `TestRemovedWitnessDeletesItsLogBesideTwoCutLinks`. | [Fixed.](bug-removed-witness-keeps-its-log.md) A new known issue has three cut links. |

@@ -6,13 +6,15 @@
 
 | Seed | Cause | State |
 |---|---|---|
-| 8002009, 9003545 | [Failing receivers preceded a slow one.](bug-failing-fast-receivers-hide-a-slow-one.md) | Open |
+| 8002009, 9003545 | [Failing receivers preceded a slow one.](bug-failing-fast-receivers-hide-a-slow-one.md) | Fixed |
 | 8010089, 8011445 | The holder's uplink fell to an 80th. A split then cut the receiver of a running stream from its group, and the stream ended 30 s later. | Open |
 | 8014893 | The uplink fell to a 40th. The holder cancelled one stream, and the receiver of the next became a witness after 28 s. | Open |
 | 10001877, 10006593 | The uplink fell to an 80th or a 20th, and streams of about 50 s went to failing receivers. | Open |
 
 The others extend `TestKnownIssueUplinkThatSlowsDownMakesItsCopiesLate`: the oracle allows the time for sending each copy once, plus 30 s. No fix was built.
 A shorter timeout at the receiver would end streams during elections, and would not help the last case.
+
+With the fix for failing receivers, 2,000 new runs of `TestLastingFaultSeeds` from seed 21000001 passed, and 2,000 of `TestSeeds` from 22000001. Before it, only seed 21000113 failed, after 30 refused streams.
 
 ## Tests that a change of schedule can fail
 

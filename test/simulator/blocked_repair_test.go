@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -315,18 +316,46 @@ func TestKnownIssueEvacuationWaitsBesideThreeWitnesses(t *testing.T) {
 	testassert.ExpectKnownIssue(t, violation)
 }
 
-func TestKnownIssueRemovedWitnessKeepsItsLogBesideTwoCutLinks(t *testing.T) {
-	t.Parallel()
-	var violation error
+// findRetainedLog returns an error if a witness in danger keeps its log without its links to the leader and followerCount followers.
+func findRetainedLog(t *testing.T, followerCount int) (violation error) {
 	runPausedScript(t, minimalShape, func(c *cluster) {
 		leader, followers := c.getRoles()
-		c.cutLinksOf(followers[0], leader, followers[1])
+		c.cutLinksOf(followers[0], append([]*host{leader}, followers[1:1+followerCount]...)...)
 		followers[0].setState(protocol.PeerDanger)
-		violation = catchFailure(func() {
+		violation = cmp.Or(violation, catchFailure(func() {
 			c.waitForCondition(90*time.Second, "the witness in danger is empty", followers[0].node.IsEmpty)
-		})
+		}))
 		c.assertTrue(!c.isWitness(followers[0], 0), "the group has not removed the witness in danger")
 		followers[0].setState(protocol.PeerActive)
 	})
-	testassert.ExpectKnownIssue(t, violation)
+	return violation
+}
+
+func TestRemovedWitnessDeletesItsLogBesideTwoCutLinks(t *testing.T) {
+	t.Parallel()
+	testassert.RequireNoError(t, findRetainedLog(t, 1))
+}
+
+func TestKnownIssueRemovedWitnessKeepsItsLogBesideThreeCutLinks(t *testing.T) {
+	t.Parallel()
+	testassert.ExpectKnownIssue(t, findRetainedLog(t, 2))
+}
+
+func TestGroupOutlivesItsLeaderIfOnlyHalfHaveAppliedARemoval(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, minimalShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		removed, uninformed := followers[0], followers[2:]
+		hasApplied := func(h *host) bool { return !h.node.Witness.GetLedger(0).GetRoute().HasPeer(removed.record.ID) }
+		removed.setState(protocol.PeerDanger)
+		c.dropMessages(func(from, to *host, _ protocol.Message) bool {
+			return from == leader && slices.Contains(uninformed, to) && hasApplied(leader)
+		})
+		c.waitForCondition(time.Minute, "the removed witness has deleted its replica", func() bool { return removed.node.Witness.GetLedger(0) == nil })
+		c.assertTrue(!slices.ContainsFunc(uninformed, hasApplied), "more than half of the voters have applied the removal")
+		leader.crashPeer(false)
+		c.passMessages()
+		c.waitForCondition(20*time.Second, "a follower leads", func() bool { return slices.ContainsFunc(followers[1:], isLeader) })
+		removed.setState(protocol.PeerActive)
+	})
 }

@@ -34,10 +34,11 @@ type host struct {
 	uplink, downlink direction
 	pace             float64 // Of handoffs, in bytes per second. Zero is unlimited.
 	// hasFixedAddress holds for every second host, so that peers that move can still find each other.
-	hasFixedAddress bool
-	isDestroyed     bool
-	dropsStreams    bool // Its data connections stall, while its messages arrive.
-	failsStreams    bool // It accepts offers and passes its health checks, but stores no transfer.
+	hasFixedAddress      bool
+	isDestroyed          bool
+	dropsStreams         bool // Its data connections stall, while its messages arrive.
+	dropsIncomingStreams bool // The same for the handoffs to it.
+	failsStreams         bool // It accepts offers and passes its health checks, but stores no transfer.
 	// rejectedSenders, if not nil, records the hosts whose streams this one has failed to store.
 	rejectedSenders map[*host]bool
 	// rejectedSendDuration is the uplink time of its first stream to each host that has it in rejectedSenders.

@@ -280,25 +280,90 @@ func TestRunningUploadCountsOnceAgainstTheQuota(t *testing.T) {
 	})
 }
 
-func TestKnownIssueFailingFastReceiversHideASlowOne(t *testing.T) {
-	t.Parallel()
-	var violation error
+// limitFirstReceiver stores a document that would make one receiver late, and returns that receiver and the others.
+func (c *cluster) limitFirstReceiver(documentSize, uploadRate int64) (slow *host, fast []*host) {
+	c.storeLargeDocuments(c.objects, documentSize)
+	receivers := c.listReceivers()
+	receivers[0].maxUploadRate = uploadRate
+	receivers[0].restartPeer()
+	return receivers[0], receivers[1:]
+}
+
+// findHiddenSlowReceiver returns a violation of P5 that occurs under some seed while setFault is active on every fast receiver, or nil.
+func findHiddenSlowReceiver(t *testing.T, setFault func(h *host, isActive bool)) (violation error) {
 	runPausedScript(t, spareShape, func(c *cluster) {
-		c.storeLargeDocuments(c.objects, 1_000_000)
-		holder, receivers := c.getHolder(c.objects[0]), c.listReceivers()
-		receivers[0].maxUploadRate = 40_000
-		receivers[0].restartPeer()
-		for _, h := range receivers[1:] {
-			h.failsStreams, h.rejectedSenders = true, map[*host]bool{}
+		_, fast := c.limitFirstReceiver(1_000_000, 40_000)
+		holder := c.getHolder(c.objects[0])
+		for _, h := range fast {
+			setFault(h, true)
 		}
 		c.setRotationPaused(false)
 		if c.RunFor(c.epoch + protocol.GracePeriod); c.getHolder(c.objects[0]) == holder {
 			violation = errors.New("the holder has not tried the only receiver that works")
 		}
-		for _, h := range receivers {
-			h.failsStreams, h.rejectedSenders = false, nil
+		for _, h := range fast {
+			setFault(h, false)
 		}
 		c.RunFor(time.Minute)
 	})
-	testassert.ExpectKnownIssue(t, violation)
+	return violation
+}
+
+func TestSlowReceiverIsChosenIfEveryFastOneRefusesItsStreams(t *testing.T) {
+	t.Parallel()
+	testassert.RequireNoError(t, findHiddenSlowReceiver(t, func(h *host, isActive bool) {
+		if h.failsStreams, h.rejectedSenders = isActive, nil; isActive {
+			h.rejectedSenders = map[*host]bool{}
+		}
+	}))
+}
+
+func TestKnownIssueStallingFastReceiversHideASlowOne(t *testing.T) {
+	t.Parallel()
+	testassert.ExpectKnownIssue(t, findHiddenSlowReceiver(t, func(h *host, isActive bool) { h.dropsIncomingStreams = isActive }))
+}
+
+func TestEvacuationChoosesASlowReceiverIfTheFastOnesStall(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		_, fast := c.limitFirstReceiver(1_000_000, 40_000)
+		for _, h := range fast {
+			h.dropsIncomingStreams = true
+		}
+		c.evacuateHolder(3 * time.Minute)
+		for _, h := range fast {
+			h.dropsIncomingStreams = false
+		}
+	})
+}
+
+func TestOutagesOfAHolderSendNoDocumentToASlowReceiver(t *testing.T) {
+	t.Parallel()
+	for _, refusingCount := range []int{0, 1} {
+		runPausedScript(t, spareShape, func(c *cluster) {
+			slow, fast := c.limitFirstReceiver(4_000_000, 25_000)
+			holder := c.getHolder(c.objects[0])
+			for _, h := range fast[:refusingCount] {
+				h.failsStreams = true
+			}
+			c.setRotationPaused(false)
+			for range 2 * len(fast) {
+				c.waitForCondition(time.Minute, "a stream to a working receiver runs", func() bool {
+					return slices.ContainsFunc(c.hosts, func(h *host) bool { return !h.failsStreams && len(h.disk.incomingStreams) > 0 })
+				})
+				c.assertTrue(len(slow.disk.incomingStreams) == 0, "the holder streams to the slow receiver")
+				removeCut := c.isolateHosts(holder)
+				c.RunFor(25 * time.Second)
+				c.waitForCondition(time.Minute, "no stream runs", func() bool {
+					return !slices.ContainsFunc(c.hosts, func(h *host) bool { return len(h.disk.incomingStreams) > 0 })
+				})
+				removeCut()
+			}
+			c.waitForCondition(time.Minute, "the object has changed holder", func() bool { return c.getHolder(c.objects[0]) != holder })
+			c.assertTrue(c.getHolder(c.objects[0]) != slow, "the slow receiver holds the document")
+			for _, h := range fast {
+				h.failsStreams = false
+			}
+		})
+	}
 }

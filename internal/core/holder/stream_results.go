@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,6 +16,9 @@ const (
 	maxFailedReceiverCount = 256
 	// A wrong digest may be the sender's fault, so mismatchDemotionPeriod only covers the next attempt.
 	mismatchDemotionPeriod = 5 * time.Second
+	// A batch that has failed repeatedFailureCount times prefers even a slow receiver to one that has failed every stream for minFaultPeriod.
+	repeatedFailureCount = 2
+	minFaultPeriod       = 10 * time.Second
 	// The sender has a fault if all its streams have broken for minBreakPeriod, to minBrokenReceiverCount peers that had just accepted its offers.
 	minBreakPeriod         = 2 * time.Minute
 	minBrokenReceiverCount = 3
@@ -38,14 +42,22 @@ type streamResults struct {
 type failedReceiver struct {
 	id        protocol.PeerID
 	expiresAt reactor.Instant
+	// firstFaultAt and lastFaultAt bound its latest consecutive failures that count as its fault. They are zero if the last one does not.
+	firstFaultAt, lastFaultAt reactor.Instant
 }
 
 // recordStreamResult takes the end of a stream to receiver. cause is empty if err is nil.
 func (h *Holder) recordStreamResult(receiver protocol.PeerID, cause protocol.HandoffFailure, err error) {
 	s, now := &h.streamResults, h.reactor.GetNow()
+	isBroken := cause == protocol.FailureConnection || cause == protocol.FailureStalled || cause == protocol.FailureSlowReceiver
+	previous := h.getFailedReceiver(receiver)
 	others := slices.DeleteFunc(s.failedReceivers, func(failed failedReceiver) bool { return failed.id == receiver || failed.expiresAt <= now })
 	if s.failedReceivers = others; err != nil {
-		added := failedReceiver{receiver, now + max(h.scheduler.epoch, minDemotionPeriod)}
+		added := failedReceiver{id: receiver, expiresAt: now + max(h.scheduler.epoch, minDemotionPeriod)}
+		// An outage of this peer breaks streams too, so only an evacuation takes that for a fault of receiver.
+		if isReceiverFault(cause, err) || isBroken && h.table.IsEvacuating(h.reactor.Self) {
+			added.firstFaultAt, added.lastFaultAt = cmp.Or(previous.firstFaultAt, now), now
+		}
 		if protocol.GetCode(err) == protocol.CodeCorrupt {
 			added.expiresAt = now + h.reactor.ScaleTimeout(mismatchDemotionPeriod)
 		}
@@ -59,7 +71,6 @@ func (h *Holder) recordStreamResult(receiver protocol.PeerID, cause protocol.Han
 		h.searchHistory.ForgetReceiver(receiver)
 	}
 	s.hasLastFailed = err != nil
-	isBroken := cause == protocol.FailureConnection || cause == protocol.FailureStalled || cause == protocol.FailureSlowReceiver
 	if !isBroken || h.reactor.GetLatency() > overloadLatency {
 		h.forgetBrokenStreams()
 		return
@@ -76,12 +87,33 @@ func (h *Holder) recordStreamResult(receiver protocol.PeerID, cause protocol.Han
 	}
 }
 
-// isNewReceiverFault reports whether a stream failed for a cause that receiver has named and that another receiver will not share.
-// That holds once in each demotion period of receiver, which bounds the retries that need no backoff.
-func (h *Holder) isNewReceiverFault(receiver protocol.PeerID, cause protocol.HandoffFailure, err error) bool {
+// isReceiverFault reports whether a stream failed for a cause that its receiver has named and that another receiver will not share.
+func isReceiverFault(cause protocol.HandoffFailure, err error) bool {
 	code := protocol.GetCode(err)
-	return cause == protocol.FailureRefused && code != protocol.CodeCorrupt && code != protocol.CodeOverloaded &&
-		!h.hasFailedStream(receiver) && len(h.streamResults.failedReceivers) < maxFailedReceiverCount
+	return cause == protocol.FailureRefused && code != protocol.CodeCorrupt && code != protocol.CodeOverloaded
+}
+
+// isNewReceiverFault accepts one such failure in each demotion period of receiver, which bounds the retries that need no backoff.
+func (h *Holder) isNewReceiverFault(receiver protocol.PeerID, cause protocol.HandoffFailure, err error) bool {
+	return isReceiverFault(cause, err) && !h.hasFailedStream(receiver) && len(h.streamResults.failedReceivers) < maxFailedReceiverCount
+}
+
+// getFailedReceiver returns the zero value unless the last stream to peer failed recently.
+func (h *Holder) getFailedReceiver(peer protocol.PeerID) failedReceiver {
+	if rank := h.getFailureRank(peer); rank > 0 {
+		return h.streamResults.failedReceivers[rank-1]
+	}
+	return failedReceiver{}
+}
+
+// listFaultyReceivers returns the peers that have failed every stream for minFaultPeriod.
+func (h *Holder) listFaultyReceivers() (ids []protocol.PeerID) {
+	for _, failed := range h.streamResults.failedReceivers {
+		if h.reactor.GetNow() < failed.expiresAt && failed.lastFaultAt-failed.firstFaultAt >= minFaultPeriod {
+			ids = append(ids, failed.id)
+		}
+	}
+	return ids
 }
 
 func (h *Holder) forgetBrokenStreams() {

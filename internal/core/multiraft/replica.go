@@ -176,7 +176,7 @@ func (r *Replica) isListed() bool {
 }
 
 // IsOutdated reports whether a route that is newer than the replica's own omits it, or shows that it must not lead.
-// It must then answer no request, but keeps voting until a majority has applied its removal.
+// It must then answer no request, but keeps voting until isRemovalKnown holds.
 func (r *Replica) IsOutdated() bool {
 	return r.host.table.GetRoute(r.group).Position > r.getRoute().Position && !r.isListed() || r.isOutdatedLeader()
 }
@@ -360,7 +360,7 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 		}
 		if applied.change != nil {
 			r.containRaftPanic(func() { r.node.ApplyConfChange(applied.change) })
-			// A removed witness deletes its replica only after a majority reports this write.
+			// A removed witness deletes its replica only after at least half of the voters report this write.
 			r.submitWrite(r.newWrite(nil), nil)
 			r.host.table.MergeRoute(r.getRoute())
 		}

@@ -188,7 +188,7 @@ func getReportedTail(answer *protocol.ReplicaState) logTail {
 func (r *Replica) evaluatePoll(round *poll) {
 	tally := r.tallyAnswers(round.newest, round.answers)
 	_, isMember := round.newest.FindReplica(r.id)
-	if !isMember && tally.currentCount > round.newest.CountVoters()/2 && round.newest.Position >= r.getRoute().Position {
+	if !isMember && r.isRemovalKnown(round.newest, tally.currentCount) && round.newest.Position >= r.getRoute().Position {
 		r.handleRemoval(round.newest)
 		return
 	}

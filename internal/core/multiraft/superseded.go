@@ -11,7 +11,17 @@ import (
 // The replica is then stopped, and stays on the disk until DeleteSuperseded.
 func (r *Replica) IsSuperseded() bool { return r.poll != nil && r.poll.isFinal }
 
-// handleRemoval runs when a majority of the members of newest, which omits this replica, has applied that route.
+// isRemovalKnown reports whether the appliedCount voters that have applied newest, which omits this replica, no longer need it.
+// Within a generation half of them suffice: every majority then has one, from which the others adopt the commit.
+func (r *Replica) isRemovalKnown(newest protocol.Route, appliedCount int) bool {
+	voterCount := newest.CountVoters()
+	if newest.Position.GetGeneration() == r.getRoute().Position.GetGeneration() && voterCount > protocol.MinVoterCount {
+		return 2*appliedCount >= voterCount
+	}
+	return 2*appliedCount > voterCount
+}
+
+// handleRemoval runs once isRemovalKnown holds for newest.
 func (r *Replica) handleRemoval(newest protocol.Route) {
 	if newest.Position.GetGeneration() == r.getRoute().Position.GetGeneration() {
 		r.host.deleteReplica(r)
