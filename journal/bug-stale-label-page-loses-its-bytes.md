@@ -33,6 +33,10 @@
   The exception is a downgraded peer that loses power before its file system has saved the new time. It then needs `doctor --clear-damage` if a document or group is lost.
   Tests: `TestStaleLabelPageAfterACleanStopKeepsASpare`, `TestRecoveryWithoutALedgerWaitsForAStaleLabelPageAfterACleanStop`, `TestStaleChecksumAfterAClosePermitsNoOverwrite`, `TestHealthyStoreContradictsNoCloseRecord`.
 - **What remains:** A kill, a power failure, and a label file that was replaced, which has another time, like one that an earlier release wrote. The three known issues run those cases. A clean stop usually hands all copies off, so it is the rarer case.
-  After a kill, the record of the running peer is no evidence: a disk that was unplugged loses that unsynced write, and the boot ID stays. A synced record would add an fsync before and after each write of labels. It was not built, and would still miss a disk that drops both writes.
+  After a kill, the record of the running peer is no evidence: a disk that was unplugged loses that unsynced write, and the boot ID stays.
+- **Dropped:** A store that durably removes `copies/closed` before each write of labels, and syncs it again after the last concurrent one. `BenchmarkRotation/4KiB/batch=16` fell from 27,900–32,700 objects a second to 12,700–13,700, in three alternating runs on a loaded machine.
+  `TestChecksumIsValidAfterAKillOrACloseButNotAfterAPowerFailure` failed: the record was a proof after a power failure. A disk that drops its last synced writes then returns an older record with the labels that it matches, and the peer would release recorded copies without asking every group.
+  The record could count only as evidence of damage; that variant was not built. It would catch a single stale page, but not such a disk.
+- **No fix:** A disk that has dropped all writes since some instant has the files that a healthy one has after a power failure at that instant. If no group lists the copy, a rule keeps the bytes of both or of neither.
 - **Test:** `TestUnlabelledBytesStayExactlyWhileAGroupListsTheirCopy` runs 576 combinations of fault, state, recovery and restart; the previous holder and leader ended the retention in at least 130.
   Also `TestNoOperationReleasesTheRetainedBytesOfAMisreadLabel`, `TestDeposedLeaderReleasesNoUnlabelledBytes`, `TestIncompleteNotificationReleasesNoUnlabelledBytes` and `TestRevokedPeerKeepsTheBytesOfAStaleLabelPage`.
