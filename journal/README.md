@@ -439,6 +439,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A HeadObject that ended at rclone's own timeout set no guard](bug-s3-timed-out-head-sets-no-guard.md)
 - [An upload ran as CreateBucket](bug-s3-upload-becomes-bucket.md)
 - [An append through s3fs replaced a document whose group had no majority](bug-s3fs-append-replaces-document.md)
+- [s3fs took a directory for absent while a group had no majority](bug-s3fs-directory-is-absent.md)
 - [A name of both a document and a directory stalled `ls` through s3fs](bug-s3fs-listing-stalls.md)
 - [A read through s3fs joined two versions](bug-s3fs-read-joins-versions.md)
 - [s3fs could not rename onto an existing file](bug-s3fs-rename-onto-file.md)

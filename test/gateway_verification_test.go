@@ -74,6 +74,33 @@ func TestGatewayLetsS3fsTakeNoStoredFileForAbsent(t *testing.T) {
 	gateway.repeatRequest(http.MethodGet, "/bucket?prefix=log%2F", "", s3fsUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
 }
 
+// After a 404 for this key, s3fs would take a failed listing for the absence of the directory.
+func TestGatewayLetsS3fsTakeNoDirectoryForAbsent(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1})
+	gateway.storeObject(t, "/bucket/scans/inner/key", "hello")
+	gateway.repeatRequest(http.MethodHead, "/bucket/scans_$folder$", "", s3fsUserAgent).expectResult(t, http.StatusConflict, "")
+	gateway.repeatRequest(http.MethodHead, "/bucket/scans_$folder$", "").expectResult(t, http.StatusNotFound, "")
+	gateway.repeatRequest(http.MethodHead, "/bucket/scan_$folder$", "", s3fsUserAgent).expectResult(t, http.StatusNotFound, "")
+	gateway.listPage(t, "/bucket?delimiter=%2F&max-keys=2&prefix=scans%2F", s3fsUserAgent)
+}
+
+// These are the requests of "cp -r second scans" after its first lookup of scans has failed. It then copies onto that directory, not into it.
+func TestKnownIssueCopyOverwritesADirectoryAfterAFailedLookup(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	const listingPath = "/bucket?delimiter=%2F&prefix=scans%2F&max-keys="
+	gateway.storeObject(t, "/bucket/scans/index", "first")
+	gateway.sendRequest(http.MethodGet, listingPath+"-1", "", s3fsUserAgent).expectResult(t, http.StatusBadRequest, "InvalidArgument")
+	gateway.listPage(t, listingPath+"2", s3fsUserAgent)
+	gateway.repeatRequest(http.MethodHead, "/bucket/scans/index", "", s3fsUserAgent).expectResult(t, http.StatusOK, "")
+	var violation error
+	if status := gateway.repeatRequest(http.MethodPut, "/bucket/scans/index", "second", s3fsUserAgent).status; status == http.StatusOK {
+		violation = fmt.Errorf("the overwrite gets %d, expected a refusal", status)
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
+
 func TestKnownIssueS3fsCannotOpenADirectoryWithTheNameOfAFile(t *testing.T) {
 	t.Parallel()
 	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1})

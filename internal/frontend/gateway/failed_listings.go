@@ -87,6 +87,7 @@ func (t *failedListingTable) recordLookup(current *call, status int) {
 	isAnswered := isAnswerStatus(status)
 	switch object := (lookup{current.caller, current.getName(), exactName}); {
 	case current.caller.isBotocore(): // It reports every failure to its user.
+	case current.caller.isS3fs() && strings.HasSuffix(current.key, s3fsFolderSuffix): // Each directory without a marker would fill the table.
 	case current.operation == listObjects && !isAnswered:
 		t.recordFailure(lookup{current.caller, joinName(current.bucket, current.query.Get("prefix")), allNames}, current.invocationID)
 	case current.operation == headObject && !isAnswered && !current.caller.isAWSSDK():

@@ -42,7 +42,8 @@ func TestLatestLookupOfANameDecidesWhetherItMayBeOverwritten(t *testing.T) {
 		expectBlind(rclone, map[string]bool{"b/deep/key": true, "b/deep/other": false})
 
 		recordCall(s3fs, headObject, "log", http.StatusServiceUnavailable)
-		expectBlind(s3fs, map[string]bool{"b/log": true, "b/log2": false})
+		recordCall(s3fs, headObject, "log"+s3fsFolderSuffix, http.StatusConflict)
+		expectBlind(s3fs, map[string]bool{"b/log": true, "b/log2": false, "b/log" + s3fsFolderSuffix: false})
 		recordCall(s3fs, headObject, "log", http.StatusOK)
 		expectBlind(s3fs, map[string]bool{"b/log": false})
 		recordCall(s3fs, headObject, "log", http.StatusServiceUnavailable)

@@ -22,7 +22,11 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 		err = record.CheckDamage()
 	}
 	if errors.Is(err, client.ErrNotFound) && current.caller.isS3fs() {
-		err = cmp.Or(b.checkFallbackLookup(ctx, bucket, key), err)
+		if fallbackErr := b.checkFallbackLookup(ctx, bucket, key); fallbackErr != nil {
+			err = fallbackErr
+		} else if directory, isLastLookup := strings.CutSuffix(key, s3fsFolderSuffix); isLastLookup {
+			err = cmp.Or(b.checkDirectoryAbsence(ctx, joinName(bucket, directory+"/")), err)
+		}
 	}
 	if err != nil {
 		return nil, b.convertReadError(ctx, bucket, err)
@@ -38,10 +42,22 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 	return current.checkRecord(key, &record)
 }
 
+// s3fsFolderSuffix ends the key of the last HeadObject by which s3fs 1.90 looks a path up.
+const s3fsFolderSuffix = "_$folder$"
+
+// checkDirectoryAbsence returns an error unless no name has prefix. s3fs lists prefix next,
+// and returns the result of its last HeadObject if that listing is empty or fails.
+func (b *backend) checkDirectoryAbsence(ctx context.Context, prefix string) error {
+	for _, err := range b.client.List(ctx, client.ListOptions{Prefix: prefix, RecordsOnly: true}) {
+		return cmp.Or(err, gofakes3.ErrorMessage(errOperationAborted, "the directory exists without a marker; list it"))
+	}
+	return nil
+}
+
 // checkFallbackLookup returns an error if key names a directory, and a file with that name may exist. s3fs asks for
 // the directory after its lookup of the file has failed, and believes the last answer. After a 404 it would open the file as empty.
 func (b *backend) checkFallbackLookup(ctx context.Context, bucket, key string) error {
-	fileKey := strings.TrimSuffix(strings.TrimSuffix(key, "/"), "_$folder$")
+	fileKey := strings.TrimSuffix(strings.TrimSuffix(key, "/"), s3fsFolderSuffix)
 	if fileKey == key || fileKey == "" {
 		return nil
 	}
