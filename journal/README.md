@@ -204,6 +204,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [The command of an earlier release recovered a group on upgraded peers](bug-earlier-command-skips-consent.md)
 - [A peer that left under an earlier release can rejoin (open)](bug-earlier-departure-can-rejoin.md)
 - [A restored leader of an earlier release has a foreign copy wiped (open)](bug-earlier-leader-wipes-foreign-copy.md)
+- [The ledger of an earlier generation makes a recovery keep an obsolete copy (open)](bug-earlier-ledger-keeps-an-obsolete-copy.md)
 - [A revoked peer without any copy never became safe](bug-emptied-revoked-peer-is-not-safe.md)
 - [Concurrent empty puts failed a precondition that nobody gave](bug-empty-puts-conflict.md)
 - [Epoch numbers repeated after a recovery](bug-epochs-repeat-after-recovery.md)
@@ -268,6 +269,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A peer that joined an alerted default domain received documents](bug-joiner-receives-under-a-domain-alert.md)
 - [A wipe rewrote a kept backup that had the only label of another copy](bug-kept-backup-rewritten-without-backup.md)
 - [Kept copies never rotated](bug-kept-copies-never-rotate.md)
+- [`recover-group --json` printed a damage as a number](bug-kept-copy-damage-is-a-number.md)
 - [The last reachable copy of a kept version was wiped](bug-kept-copy-of-revoked-holder.md)
 - [`recover-group` listed kept copies that no disk had](bug-kept-listing-shows-absent-copies.md)
 - [A recovery answered "not found" for documents that it had found](bug-kept-lost-store-is-not-found.md)

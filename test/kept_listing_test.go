@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"custody/internal/protocol"
 	"custody/test/testcluster"
 )
 
@@ -21,7 +20,7 @@ func TestRecoverGroupMarksAKeptVersionThatNoDiskHas(t *testing.T) {
 	cluster.StartPeer(survivor)
 
 	arguments := []string{"recover-group", "0", "--accept-lost-writes", "--accept-loss"}
-	if kept := runReportCommand[recoveryOutput](t, cluster, 0, arguments...).KeptCopies; len(kept) != 1 || kept[0].Damage != protocol.CodeUnrecovered {
+	if kept := runReportCommand[recoveryOutput](t, cluster, 0, arguments...).KeptCopies; len(kept) != 1 || kept[0].Damage != "unrecovered" {
 		t.Errorf("the kept copies are %+v, expected one with the damage unrecovered", kept)
 	}
 	expectOutputText(t, cluster.RunCommand(arguments...).ExpectExitCode(0).Stdout, "no readable copy was found")

@@ -364,7 +364,7 @@ func (e *experiment) readRecordsAndDisks(ctx context.Context, rebuiltGroups []cl
 	for _, group := range rebuiltGroups {
 		kept, listErr := e.archive.Admin.ListKeptCopies(ctx, group)
 		for _, found := range kept {
-			scan.KeptCopies = append(scan.KeptCopies, keptCopy{found.ID, found.Holder, found.Damage != client.CodeOK})
+			scan.KeptCopies = append(scan.KeptCopies, keptCopy{found.ID, found.Holder, found.Damage != ""})
 		}
 		err = errors.Join(err, listErr)
 	}

@@ -177,3 +177,20 @@ func TestRepeatedRecoveriesLeaveOneHorizonForEachGeneration(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueLedgerOfAnEarlierGenerationKeepsAnOverwrittenCopy(t *testing.T) {
+	f := newFixture(t)
+	overwritten := f.storeObjects(peerA, "a")
+	f.storeObjects(peerB, "a")
+	pages := testassert.RequireValue(f.CreateMergePages(protocol.Member{Peer: witnessPeer, Replica: 1}, UnconfirmedLog{}))
+	f.beginGeneration()
+	f.beginGeneration()
+	f.expectCopyStatus("a", overwritten, overwritten, obsolete)
+	f.applyCommand(witnessPeer, pages[0])
+	f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{newLabel("a", overwritten, overwritten)}})
+	var violation error
+	if kept := f.ListKeptRecords(); len(kept) > 0 {
+		violation = fmt.Errorf("version %d is kept, although every survivor knows its overwrite", kept[0].Label.Version)
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}

@@ -98,7 +98,7 @@ func (r *audit) addKeptFindings() {
 		reportedCounts[ref.Object]++
 	}
 	for _, kept := range r.keptCopies {
-		if kept.Damage == protocol.CodeUnrecovered && !r.admin.isRetiredPeer(kept.Holder) {
+		if kept.Damage == protocol.CodeUnrecovered.String() && !r.admin.isRetiredPeer(kept.Holder) {
 			continue // The recovery found no such copy, and the check of the disks covers its holder.
 		}
 		id := kept.ref.Object

@@ -22,8 +22,8 @@ type RecordedCopy struct {
 	Name       string          `json:"name"` // Empty if no record has a readable name that belongs to the object.
 	Holder     protocol.PeerID `json:"holder"`
 	SealedSize int64           `json:"sealed_size" table:"size"`
-	// Damage is CodeUnrecovered if a recovery found only the record or the label of the copy.
-	Damage protocol.Code `json:"damage,omitzero"`
+	// Damage is empty or the name of a protocol.Code: that of CodeUnrecovered if a recovery found only the record or the label of the copy.
+	Damage string `json:"damage,omitempty"`
 
 	ref protocol.CopyRef
 }
@@ -38,7 +38,10 @@ func (a *Admin) DescribeRecords(records []protocol.Record) ([]RecordedCopy, erro
 	for index := range records {
 		record, label := &records[index], records[index].Label
 		copies[index] = RecordedCopy{
-			ID: fmt.Sprintf("%s.%d", label.Object, label.Version), Holder: record.GetHolder(), SealedSize: label.Size, Damage: record.Damage, ref: label.GetRef(),
+			ID: fmt.Sprintf("%s.%d", label.Object, label.Version), Holder: record.GetHolder(), SealedSize: label.Size, ref: label.GetRef(),
+		}
+		if record.Damage != protocol.CodeOK {
+			copies[index].Damage = record.Damage.String()
 		}
 		if name, err := keys.OpenName(record.Name); err == nil && keys.GetObjectID(name) == label.Object {
 			copies[index].Name = name
