@@ -9,4 +9,4 @@
   3. A restarted gateway has seen no break. But rclone always lists or HEADs an object before it reads it, and does neither before it resumes. So it gets a range inside a version of the last hour only if this process has described that version to it.
 - **Cost:** Up to 512 MiB, and 20 s before the first byte. Up to two million hashes for rule 3. After a restart, or with two gateways behind one address, `rclone mount` can get 412 for a seek in a new document until it lists it again.
 - **Test:** `TestGatewayFinishesTheDownloadOfAReplacedVersion`, `TestBrokenDownloadHasNoContinuationInAnotherVersion`, `TestGatewayRefusesRcloneTheRestOfAnotherVersion`, `TestRcloneJoinsNoVersionsAfterAGatewayRestart`.
-- **Still open:** Rule 3 cannot tell two rclone processes of one machine apart: one that lists the new version between the restart and the resumption admits the other. A broken connection of boto3 has [its own rule](bug-s3-boto3-keeps-tail.md).
+- **Still open:** Rule 3 cannot tell two rclone processes of one machine apart: one that lists the new version between the restart and the resumption admits the other, and [identifying the process](bug-s3-failed-head-dates-document-now.md) failed. A broken connection of boto3 has [its own rule](bug-s3-boto3-keeps-tail.md).
