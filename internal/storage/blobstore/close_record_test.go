@@ -2,8 +2,10 @@ package blobstore
 
 import (
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -135,5 +137,61 @@ func TestCloseDuringWritesLeavesNoMismatch(t *testing.T) {
 		time.Sleep(time.Duration(round) * 100 * time.Microsecond)
 		testassert.RequireNoError(t, store.Close())
 		writers.Wait()
+	}
+}
+
+// Any unverified slot or mismatch of a healthy store would make a recovery wait for its peer.
+func TestRandomRestartsOfAHealthyStoreShowNoDamage(t *testing.T) {
+	const seedCount, stepCount = 60, 40
+	options := Options{QuotaBytes: 1 << 20}
+	for seed := range uint64(seedCount) {
+		random, directory := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
+		store, _ := openTestStore(t, directory, options)
+		var stored []protocol.Label
+		for step := range stepCount {
+			switch operation := random.IntN(8); operation {
+			case 0, 1, 2:
+				sizes := slices.Repeat([]int64{[]int64{0, 100, 4080, 9000}[random.IntN(4)]}, []int{1, 3, slotsPerPage, 2 * slotsPerPage}[random.IntN(4)])
+				labels := createLabels(protocol.TransferID(step+1), sizes...)
+				if writer, err := writeBytes(store, labels); err != nil {
+					testassert.RequireErrorIs(t, err, ErrFull)
+				} else if operation > 0 {
+					testassert.RequireNoError(t, writer.WriteKeys(testStoredAt))
+					stored = append(stored, labels...)
+				} else if random.IntN(2) == 0 {
+					writer.Discard()
+				}
+			case 3, 4:
+				count := max(random.IntN(len(stored)+1), (operation-3)*len(stored))
+				testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(stored[:count]...)))
+				stored = stored[count:]
+			case 5:
+				store.RetainUnlabelledSpace(random.IntN(2) == 0)
+				store.ReleaseUnlabelledSpace()
+			default:
+				var batches []Batch
+				stopStore(t, store, operation == 6, random.IntN(2) == 0)
+				store, batches = openTestStore(t, directory, options)
+				if usage := store.GetUsage(); usage.HasUnverifiedSlots && usage.HasUnlabelledBytes || len(collectLabels(batches)) != len(stored) {
+					t.Fatalf("seed %d, step %d: the usage is %+v, expected %d copies and no unverified slot", seed, step, usage, len(stored))
+				}
+				store.RetainUnlabelledSpace(true)
+			}
+		}
+		testassert.RequireNoError(t, store.Close())
+	}
+}
+
+// stopStore closes store, or leaves its files as a kill does. losesChecksum adds a power failure.
+func stopStore(t *testing.T, store *Store, isClean, losesChecksum bool) {
+	if isClean {
+		testassert.RequireNoError(t, store.Close())
+	} else {
+		store.checksum.closeFile()
+		store.checksum.isClosed = true
+		testassert.RequireNoError(t, store.closeFiles())
+	}
+	if losesChecksum {
+		testassert.RequireNoError(t, removeFiles(store.allocator.directory, checksumFileName))
 	}
 }
