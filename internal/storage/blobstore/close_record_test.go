@@ -147,11 +147,12 @@ func TestRandomRestartsOfAHealthyStoreShowNoDamage(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		random, directory := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
 		store, _ := openTestStore(t, directory, options)
+		batchCounts := []int{slotsPerPage, 2 * slotsPerPage, 3, 1}[:1+seed%4] // Whole pages leave no gap in the label file.
 		var stored []protocol.Label
 		for step := range stepCount {
 			switch operation := random.IntN(8); operation {
 			case 0, 1, 2:
-				sizes := slices.Repeat([]int64{[]int64{0, 100, 4080, 9000}[random.IntN(4)]}, []int{1, 3, slotsPerPage, 2 * slotsPerPage}[random.IntN(4)])
+				sizes := slices.Repeat([]int64{[]int64{0, 100, 4080, 9000}[random.IntN(4)]}, batchCounts[random.IntN(len(batchCounts))])
 				labels := createLabels(protocol.TransferID(step+1), sizes...)
 				if writer, err := writeBytes(store, labels); err != nil {
 					testassert.RequireErrorIs(t, err, ErrFull)
