@@ -374,6 +374,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A peer that returned with its clock behind was not told of its lost copies](bug-restart-passes-for-refutation.md)
 - [`restic init` during an outage added a key file to an existing repository](bug-restic-init-adds-key.md)
 - [`restic init` replaced the configuration of a repository](bug-restic-init-replaces-config.md)
+- [`restic prune` ignored a lock whose holder reached no witness](bug-restic-lock-on-cut-off-holder.md)
 - [`restic prune` deleted the packs of a running backup](bug-restic-prune-ignores-lock.md)
 - [A restore to the middle of a handoff wiped its only copy](bug-restore-during-a-handoff-wipes-its-copy.md)
 - [Restored followers answered the clients of an earlier release](bug-restored-followers-answer-earlier-clients.md)
@@ -403,6 +404,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [An aborted upload replaced the object](bug-s3-aborted-upload.md)
 - [boto3 kept the tail of a broken download](bug-s3-boto3-keeps-tail.md)
 - [Three deviations from S3](bug-s3-compatibility.md)
+- [ListObjects failed for a prefix with a control character](bug-s3-control-character-fails-listing.md)
 - [`rclone sync --delete-during` deletes the originals if a listing is refused (open)](bug-s3-delete-during-refused-listing.md)
 - [The token of a delete replayed a failure](bug-s3-delete-token.md)
 - [The new metadata of a depositor was dropped](bug-s3-depositor-metadata.md)
@@ -444,6 +446,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [s3fs took a directory for absent while a group had no majority](bug-s3fs-directory-is-absent.md)
 - [A name of both a document and a directory stalled `ls` through s3fs](bug-s3fs-listing-stalls.md)
 - [A read through s3fs joined two versions](bug-s3fs-read-joins-versions.md)
+- [A rename through s3fs omits a file whose lookup fails (open)](bug-s3fs-rename-omits-a-file.md)
 - [s3fs could not rename onto an existing file](bug-s3fs-rename-onto-file.md)
 - [s3fs replaced documents by zeros](bug-s3fs-stores-zeros.md)
 - [`danger --wait` said SAFE on a full disk that kept every address](bug-safe-with-addresses.md)

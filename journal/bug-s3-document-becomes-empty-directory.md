@@ -1,7 +1,7 @@
 # rclone 1.60 took a document for an empty directory
 
 - **Found by:** An independent tester of the clients and the S3 gateway, on real processes, with the rclone of Debian 12.
-- **Symptom:** After an outage, `cat`, `copy` and `delete` of one document did nothing, and its `sync` emptied the destination. Each exited with 0. rclone 1.73.3 stops with an error.
+- **Symptom:** After an outage, `cat`, `copy` and `delete` of one document did nothing, and its `sync` emptied the destination. Each exited with 0. That was with `--low-level-retries 1`; its default retries outlasted an outage of 18 minutes. rclone 1.73.3 stops with an error.
 - **Cause:** That release lists `KEY/` after any failure of its first HeadObject, and the gateway answered with an empty page.
 - **Fix:** rclone gets 409 for an empty listing of `KEY/` if `KEY` exists. The rule needs no record of the failure, which a stopped gateway would lack.
 - **Cost:** One lookup for each empty listing by rclone. An upload into a new directory with the name of a document needs its second attempt.

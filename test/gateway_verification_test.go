@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"custody/client"
 	"custody/test/testassert"
 	"custody/test/testcluster"
 )
@@ -179,6 +180,58 @@ func TestGatewayPagesPastAKeyInTheFormOfAMarker(t *testing.T) {
 	}
 	expectPage("marker="+expectPage("marker="+keys[0], keys[1]), keys[2])
 	expectPage("list-type=2&start-after="+keys[1], keys[2])
+}
+
+func TestGatewayListsAPrefixWithAControlCharacter(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1})
+	testassert.RequireValue(putText(t.Context(), cluster.Client, "bucket/a\x01b", "hello", client.PutOptions{}))
+	for _, listType := range []string{"", "&list-type=2"} {
+		body := gateway.repeatRequest(http.MethodGet, "/bucket?encoding-type=url&prefix=a%01"+listType, "").expectResult(t, http.StatusOK, "").body
+		if !strings.Contains(body, "<Key>a%01b</Key>") || !strings.Contains(body, "<Prefix>a%01</Prefix>") {
+			t.Errorf("the listing is %s, expected the encoded key and prefix", body)
+		}
+	}
+}
+
+// These are the requests of "mv source destination". s3fs 1.90 omits each file whose lookup fails, and reports success.
+func TestKnownIssueS3fsRenamesADirectoryWithoutAFile(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	gateway.storeObject(t, "/bucket/source/key", "hello")
+	gateway.listPage(t, "/bucket?prefix=source%2F", s3fsUserAgent)
+	gateway.repeatRequest(http.MethodHead, "/bucket/source/key", "", s3fsUserAgent, "If-Match: other").expectResult(t, http.StatusPreconditionFailed, "")
+	var violation error
+	if status := gateway.repeatRequest(http.MethodPut, "/bucket/destination/", "", s3fsUserAgent).status; status == http.StatusOK {
+		violation = fmt.Errorf("the only write of the rename gets %d, expected a refusal", status)
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestGatewayListsNoLockOfResticWhoseHolderReachesNoWitness(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true, UsesProxy: true})
+	const listingPath = "/bucket?list-type=2&prefix=locks%2F"
+	lockName := "bucket/locks/" + strings.Repeat("0a", 32)
+	gateway.storeObject(t, "/"+lockName, "hello")
+	gateway = startGateway(t, cluster.GetClientProfilePath(), "--timeout", "5s")
+	cluster.Partition(cluster.GetHolder(lockName))
+	gateway.sendRequest(http.MethodGet, listingPath, "").expectResult(t, http.StatusServiceUnavailable, "ServiceUnavailable")
+	cluster.Heal()
+	gateway.listPage(t, listingPath)
+}
+
+func TestKnownIssueStatReportsNoDamageOfAHolderThatReachesNoWitness(t *testing.T) {
+	t.Parallel()
+	cluster := startSmallCluster(t, true)
+	cluster.PutDocuments(testcluster.Documents{"b/key": []byte("hello")})
+	cluster.Partition(cluster.GetHolder("b/key"))
+	cluster.RunCommand("get", "b/key", "-", "--timeout", "3s").ExpectExitCode(4)
+	var violation error
+	if record := testassert.RequireValue(cluster.Client.Stat(t.Context(), "b/key")); record.CheckDamage() == nil {
+		violation = fmt.Errorf("%s has no damage, although its read is refused", record.Name)
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestGatewayListsNoUnreadableLockOfRestic(t *testing.T) {

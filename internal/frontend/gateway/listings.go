@@ -14,6 +14,7 @@ import (
 	"github.com/rclone/gofakes3"
 
 	"custody/client"
+	"custody/internal/base/concurrency"
 	"custody/internal/frontend/gateway/listing"
 )
 
@@ -68,7 +69,7 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 	case current.caller.isS3fs(): // An empty page is harmless, and precedes each rename onto a file.
 		err = b.checkFallbackLookup(ctx, bucket, prefix.Prefix)
 	case strings.HasSuffix("/"+prefix.Prefix, "/locks/"):
-		err = b.checkResticLocks(bucket, page.Entries)
+		err = b.checkResticLocks(ctx, bucket, page.Entries)
 	}
 	if err != nil {
 		return nil, current.convertError(err)
@@ -105,7 +106,14 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 			LastModified: gofakes3.NewContentTime(time.UnixMilli(entry.ModifiedAt)),
 		})
 	}
+	if current.query.Get("list-type") != "2" && current.query.Get("encoding-type") == "url" && strings.ContainsFunc(prefix.Prefix, isInvalidInXML) {
+		prefix.Prefix = gofakes3.URLEncode(prefix.Prefix) // gofakes3 returns it unencoded, and would fail.
+	}
 	return result, nil
+}
+
+func isInvalidInXML(character rune) bool {
+	return character < ' ' && !strings.ContainsRune("\t\n\r", character)
 }
 
 // checkEmptyDirectory returns an error if an object has the name of the directory prefix. rclone 1.60 takes
@@ -126,14 +134,25 @@ var resticLockPattern = regexp.MustCompile("(^|/)locks/[0-9a-f]{64}$")
 
 // checkResticLocks returns an error if entries has an unreadable lock of restic, which may also list through rclone.
 // restic 0.14 ignores a lock that it cannot read, and would prune the packs of a running backup. It reports a failed listing.
-func (b *backend) checkResticLocks(bucket string, entries []listing.Entry) error {
-	for _, entry := range entries {
-		if resticLockPattern.MatchString(entry.Key) && b.descriptions.hasPlaceholder(entry.ETag) {
+func (b *backend) checkResticLocks(ctx context.Context, bucket string, entries []listing.Entry) error {
+	const maxConcurrency = 16
+	return concurrency.VisitItems(ctx, entries, maxConcurrency, func(ctx context.Context, _ int, entry listing.Entry) error {
+		name := joinName(bucket, entry.Key)
+		if resticLockPattern.MatchString(entry.Key) && (b.descriptions.hasPlaceholder(entry.ETag) || b.isReadRefused(ctx, name)) {
 			return gofakes3.ErrorMessagef(errServiceUnavailable,
-				"the lock %q is unreadable: wait for its holder, or delete it with \"custody rm\" if its process has ended", joinName(bucket, entry.Key))
+				"the lock %q is unreadable: wait for its holder, or delete it with \"custody rm\" if its process has ended", name)
 		}
+		return nil
+	})
+}
+
+// isReadRefused also detects a holder that confirms its copy to a listing, but reaches no witness majority.
+func (b *backend) isReadRefused(ctx context.Context, name string) bool {
+	reader, err := b.client.Get(ctx, name, client.GetOptions{})
+	if err == nil {
+		_ = reader.Close()
 	}
-	return nil
+	return err != nil && !errors.Is(err, client.ErrNotFound)
 }
 
 // gatherEntries lets the witnesses collapse directories if the delimiter is a slash.
