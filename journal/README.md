@@ -146,6 +146,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`audit` passed beside a kept copy on a revoked holder](bug-audit-passes-beside-an-unreadable-kept-copy.md)
 - [One read error made `audit` call all copies of a holder stranded](bug-audit-read-error-strands-a-holder.md)
 - [An intact peer that had emptied its label file blocked a recovery](bug-emptied-label-file-counts-as-lost.md)
+- [A power failure directly after "safe" brought encrypted bytes back](bug-power-failure-undoes-safe.md)
 - [`audit` succeeded beside a disk that it had not checked](bug-audit-succeeds-beside-unchecked-disk.md)
 - [A crash in a partial wipe leaked the bytes of its batch](bug-backup-overlap-leaks-batch.md)
 - [A peer in danger spent its disk's time on known bad sectors (narrowed)](bug-bad-sector-rereads-delay-evacuation.md)

@@ -16,6 +16,8 @@ type fileSpace struct {
 	minIdleLimit      int64 // The idle bytes that even a nearly empty file may retain.
 	overwritesInPlace bool  // Whether to disable copy-on-write.
 	minLength         int64 // The file shrinks no further, and has a hole instead.
+	// syncEmptiedFile, unless nil, makes the removal of the last page durable. No write is then in progress.
+	syncEmptiedFile func() error
 
 	free      extentSet // Unallocated bytes. The last element extends to maxFileSize.
 	idle      extentSet // Idle pages.
@@ -125,7 +127,7 @@ func (s *fileSpace) trimIdlePages() error {
 // releaseIdlePages returns the highest idle pages to the file system until at most targetBytes remain.
 // Without hole punching it can release only those at the end of the file.
 func (s *fileSpace) releaseIdlePages(targetBytes int64) error {
-	busyEnd := s.free[len(s.free)-1].getInnerPages().start
+	busyEnd, hadIdlePages := s.free[len(s.free)-1].getInnerPages().start, s.idleBytes > 0
 	for _, pages := range slices.Backward(slices.Clone(s.idle)) {
 		if s.idleBytes <= targetBytes {
 			break
@@ -144,10 +146,13 @@ func (s *fileSpace) releaseIdlePages(targetBytes int64) error {
 		}
 		s.idleBytes -= s.idle.removeExtent(pages)
 	}
-	if s.busyBytes == 0 && s.idleBytes == 0 {
-		return s.file.Truncate(s.minLength)
+	if s.busyBytes > 0 || s.idleBytes > 0 {
+		return nil
 	}
-	return nil
+	if err := s.file.Truncate(s.minLength); err != nil || !hadIdlePages || s.syncEmptiedFile == nil {
+		return err
+	}
+	return s.syncEmptiedFile()
 }
 
 // truncateFile deallocates all pages from offset on. Below minLength it can fail with errors.ErrUnsupported.

@@ -109,15 +109,38 @@ func (f syncObserver) SyncData() error {
 	return f.diskFile.SyncData()
 }
 
-// btrfs makes only the synced file durable.
-func TestPowerFailureInTheFirstTransferLeavesNoUnverifiedSlot(t *testing.T) {
-	directory, durable := t.TempDir(), map[string][]byte{}
+// openObservedStore also returns the contents of each file at its last sync.
+func openObservedStore(t *testing.T, directory string) (store *Store, durable map[string][]byte) {
+	durable = map[string][]byte{}
 	store, _, err := openStore(directory, Options{}, func(file systemFile) diskFile {
 		name := filepath.Base(file.Name())
 		return syncObserver{file, func() { durable[name] = readFile(t, directory, name) }}
 	})
 	testassert.RequireNoError(t, err)
-	defer store.Close()
+	t.Cleanup(func() { _ = store.Close() })
+	return store, durable
+}
+
+func TestEmptiedStoreHasNoBytesAfterAPowerFailure(t *testing.T) {
+	for _, isRetained := range []bool{false, true} {
+		directory, labels := createStoreWithIdleSpace(t, 100)
+		store, durable := openObservedStore(t, directory)
+		store.ReleaseUnlabelledSpace()
+		if isRetained {
+			testassert.RequireNoError(t, store.Close())
+			store, durable = openObservedStore(t, directory)
+			store.RetainUnlabelledSpace(true)
+		}
+		testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels...)))
+		store.RetainUnlabelledSpace(false)
+		store.ReleaseUnlabelledSpace()
+		requireEqual(t, "durable size of the object file", len(durable[objectFileName]), 0)
+	}
+}
+
+// btrfs makes only the synced file durable.
+func TestPowerFailureInTheFirstTransferLeavesNoUnverifiedSlot(t *testing.T) {
+	store, durable := openObservedStore(t, t.TempDir())
 	testassert.RequireValue(writeBytes(store, createLabels(1, 100)))
 	restarted, _ := openTestStore(t, createDirectory(t, durable[labelFileName], durable[objectFileName]), Options{})
 	requireEqual(t, "HasUnlabelledBytes", restarted.GetUsage().HasUnlabelledBytes, true)

@@ -70,7 +70,7 @@ func (s *Store) openFiles(directory string, options Options, wrapFile func(syste
 		reserveBytes:           options.ReserveBytes,
 		releaseUnlabelledSpace: s.reclaimUnlabelledSpace,
 		labels:                 fileSpace{file: labelFile, minIdleLimit: minIdleLabelLimit, overwritesInPlace: true},
-		objects:                fileSpace{file: objectFile, minIdleLimit: minIdleObjectLimit},
+		objects:                fileSpace{file: objectFile, minIdleLimit: minIdleObjectLimit, syncEmptiedFile: s.objects.SyncData},
 		ballast:                newBallastFile(directory, options.QuotaBytes),
 	}
 	s.checksum.loadFile(directory)
