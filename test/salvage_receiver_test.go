@@ -42,10 +42,10 @@ func waitForAcceptingPeers(cluster *testcluster.Cluster, peers []*testcluster.Pe
 	})
 }
 
-func waitForSalvageReceiver(cluster *testcluster.Cluster, source *testcluster.Peer, previous protocol.PeerID) (receiver protocol.PeerID) {
+func waitForSalvageReceiver(cluster *testcluster.Cluster, source, previous protocol.PeerID) (receiver protocol.PeerID) {
 	cluster.WaitUntil("the order names a new receiver", func(ctx context.Context) error {
 		err := cluster.Admin.RefreshDirectory(ctx)
-		if cluster.Admin.GetSession().AccessTable(func(table *directory.Table) { receiver = table.GetSalvage(source.ID).Receiver }); receiver == previous {
+		if cluster.Admin.GetSession().AccessTable(func(table *directory.Table) { receiver = table.GetSalvage(source).Receiver }); receiver == previous {
 			return errors.Join(err, errors.New("there is no new order"))
 		}
 		return nil
@@ -67,7 +67,7 @@ func TestSalvageChoosesAReceiverWithCapacityAndReplacesAFailedOne(t *testing.T) 
 
 	command := cluster.NewCommand("salvage", source.ID.String(), "--json")
 	testassert.RequireNoError(t, command.Start())
-	first := waitForSalvageReceiver(cluster, source, 0)
+	first := waitForSalvageReceiver(cluster, source.ID, 0)
 	if !slices.Contains(unlimited, cluster.GetPeer(first)) {
 		t.Errorf("the receiver is the limited peer %s", first)
 	}
@@ -91,9 +91,9 @@ func TestSalvageReturnsToTheOnlyReceiverWithCapacity(t *testing.T) {
 	waitForAcceptingPeers(cluster, others)
 	command := cluster.NewCommand("salvage", source.ID.String(), "--json")
 	testassert.RequireNoError(t, command.Start())
-	waitForSalvageReceiver(cluster, source, 0)
+	waitForSalvageReceiver(cluster, source.ID, 0)
 	receiver.Kill()
-	waitForSalvageReceiver(cluster, source, receiver.ID)
+	waitForSalvageReceiver(cluster, source.ID, receiver.ID)
 	cluster.StartPeer(receiver)
 	cluster.StartPeer(source)
 	if result := testcluster.ParseJSON[admin.SalvageResult](command.WaitForOutput().ExpectExitCode(0)); result.Receiver != receiver.ID {
@@ -135,14 +135,14 @@ func TestSalvageEndsAfterTheEmptiedPeerHasStopped(t *testing.T) {
 	t.Parallel()
 	cluster, source, _, _ := startWithRevokedHolder(t)
 	expectOutputText(t, cluster.RunCommand("salvage", source.ID.String(), "--timeout", "15s").ExpectExitCode(4).Stderr, "has not reported")
-	receiver := waitForSalvageReceiver(cluster, source, 0)
+	receiver := waitForSalvageReceiver(cluster, source.ID, 0)
 	cluster.StartPeer(source)
 	waitForExitCode(t, cluster, 0, "danger", "--wait", "--data-dir", source.DataDirectory)
 	source.Kill()
 	if result := runReportCommand[admin.SalvageResult](t, cluster, 0, "salvage", source.ID.String(), "--timeout", "1m"); result.RecordedCount != 0 {
 		t.Errorf("the result is %+v, expected no remaining record", result)
 	}
-	if actual := waitForSalvageReceiver(cluster, source, receiver); actual != 0 {
+	if actual := waitForSalvageReceiver(cluster, source.ID, receiver); actual != 0 {
 		t.Errorf("the revoked peer may still contact %s", actual)
 	}
 }
@@ -188,9 +188,9 @@ func TestRevokeEndsAnInterruptedSalvage(t *testing.T) {
 	cluster, source := startWithEmptyPeer(t)
 	killAndRevokePeers(cluster, source)
 	pushSalvageOrder(t, cluster, 1, source.ID, cluster.GetWitnesses(0)[0].ID)
-	receiver := waitForSalvageReceiver(cluster, source, 0)
+	receiver := waitForSalvageReceiver(cluster, source.ID, 0)
 	cluster.RunCommand("revoke", source.ID.String(), "--force").ExpectExitCode(0)
-	if actual := waitForSalvageReceiver(cluster, source, receiver); actual != 0 {
+	if actual := waitForSalvageReceiver(cluster, source.ID, receiver); actual != 0 {
 		t.Errorf("the revoked peer may still contact %s", actual)
 	}
 }
@@ -200,7 +200,7 @@ func startBlockedSalvage(t *testing.T) (cluster *testcluster.Cluster, command *t
 	cluster, source, _, _ = startWithRevokedHolder(t)
 	command = cluster.NewCommand("salvage", source.ID.String(), "--timeout", "90s")
 	testassert.RequireNoError(t, command.Start())
-	return cluster, command, source, cluster.GetPeer(waitForSalvageReceiver(cluster, source, 0))
+	return cluster, command, source, cluster.GetPeer(waitForSalvageReceiver(cluster, source.ID, 0))
 }
 
 func TestUnforcedRevokeDoesNotEndASalvage(t *testing.T) {
@@ -217,7 +217,7 @@ func TestEndedSalvageReplacesNoReceiver(t *testing.T) {
 	cluster.RunCommand("revoke", source.ID.String(), "--force").ExpectExitCode(0)
 	receiver.Kill()
 	expectOutputText(t, command.WaitForOutput().ExpectExitCode(1).Stderr, "has ended the salvage")
-	if actual := waitForSalvageReceiver(cluster, source, receiver.ID); actual != 0 {
+	if actual := waitForSalvageReceiver(cluster, source.ID, receiver.ID); actual != 0 {
 		t.Errorf("the revoked peer may still contact %s", actual)
 	}
 }
@@ -227,7 +227,19 @@ func TestDelayedEndOfASalvageOutranksTheReplacementOfItsReceiver(t *testing.T) {
 	cluster, command, source, receiver := startBlockedSalvage(t)
 	receiver.Kill()
 	serial := uint64(protocol.NewTimestamp(time.Now().Add(time.Second)))
-	waitForSalvageReceiver(cluster, source, receiver.ID)
+	waitForSalvageReceiver(cluster, source.ID, receiver.ID)
 	pushSalvageOrder(t, cluster, serial, source.ID, 0)
 	expectOutputText(t, command.WaitForOutput().ExpectExitCode(1).Stderr, "has ended the salvage")
+}
+
+func TestRevokeEndsTheSalvageOfAnUnlistedID(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1})
+	const source protocol.PeerID = 7 // Like a peer whose record 'revoke --absent-for' has removed.
+	pushSalvageOrder(t, cluster, 1, source, cluster.GetPeers()[0].ID)
+	receiver := waitForSalvageReceiver(cluster, source, 0)
+	cluster.RunCommand("revoke", source.String(), "--force").ExpectExitCode(0)
+	if actual := waitForSalvageReceiver(cluster, source, receiver); actual != 0 {
+		t.Errorf("the revoked peer may still contact %s", actual)
+	}
 }

@@ -88,7 +88,7 @@ func (a *Admin) RevokeIDs(ctx context.Context, options RevokeOptions, ids ...pro
 		return nil, err
 	}
 	if options.Mode == RevokeForced {
-		if err := a.endSalvages(ctx, others); err != nil {
+		if err := a.endSalvages(ctx, ids); err != nil {
 			return nil, err
 		}
 	}
