@@ -390,6 +390,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`revoke` ended a running salvage, and `salvage` undid `revoke --force`](bug-revoke-and-salvage-undo-each-other.md)
 - [`revoke` without `--force` gave up the documents of a running peer](bug-revoke-races-a-new-holder.md)
 - [A revoked reader cost a peer 1 GB with each message](bug-revoked-client-exhausts-memory.md)
+- [A revoked holder erased the only address that answered it (partly open)](bug-revoked-peer-forgets-live-contacts.md)
 - [A peer that knew of its revocation wiped on a late answer of revoked witnesses](bug-revoked-peer-obeys-late-status.md)
 - [A salvaged peer was not safe until an unrelated recovery had finished](bug-revoked-peer-waits-for-a-recovery.md)
 - [A salvaged peer was not safe beside leaders of an earlier release (open)](bug-revoked-peer-waits-for-upgraded-leaders.md)

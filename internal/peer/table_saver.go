@@ -48,6 +48,10 @@ func (p *Peer) startTableSaver() *tableSaver {
 		s.tableOrderCount = p.table.GetOrderCount()
 	}
 	p.table.Observe(s.handleChange)
+	p.table.ObserveContacts(func() {
+		s.isDirty = true
+		s.timer.RunWithin(urgentSaveDelay)
+	})
 	return s
 }
 

@@ -6,20 +6,42 @@ import (
 	"custody/internal/protocol"
 )
 
+// maxPreferredContactCount leaves most contacts of EncodeWithContacts unchanged.
+const maxPreferredContactCount = 3
+
+// PreferContact records that a peer has answered a revoked one, whose other records may all be outdated.
+func (t *Table) PreferContact(id protocol.PeerID) {
+	if slices.Contains(t.preferredContacts, id) {
+		return
+	}
+	t.preferredContacts = append([]protocol.PeerID{id}, t.preferredContacts[:min(len(t.preferredContacts), maxPreferredContactCount-1)]...)
+	if t.contactObserver != nil && !slices.Contains(t.encodedContacts, id) {
+		t.contactObserver()
+	}
+}
+
+// ObserveContacts sets a callback that runs when PreferContact has changed the result of EncodeWithContacts.
+func (t *Table) ObserveContacts(observer func()) { t.contactObserver = observer }
+
 // EncodeWithContacts is like Encode, but keeps only the peer records of self and of at most contactCount others.
-// It prefers those of its previous call, because a crash can leave both files, and then eligible witnesses, which are dialable and run for long.
+// It prefers those of PreferContact, then those of its previous call, because a crash can leave both files,
+// and then eligible witnesses, which are dialable and run for long. A record of revision 0 is only a contact of the invitation, and comes last.
 func (t *Table) EncodeWithContacts(self protocol.PeerID, contactCount int) []byte {
-	const rankCount = 4
+	const rankCount = 6
 	getRank := func(id protocol.PeerID) int {
-		switch {
-		case slices.Contains(t.encodedContacts, id):
+		switch record, _ := t.GetPeer(id); {
+		case slices.Contains(t.preferredContacts, id):
 			return 0
+		case slices.Contains(t.encodedContacts, id):
+			return 1
+		case record.Revision == 0:
+			return 5
 		case !t.IsEligible(id):
-			return 3
+			return 4
 		case t.GetReplicaCount(id) == 0:
-			return 2
+			return 3
 		}
-		return 1
+		return 2
 	}
 	// Starting from self keeps the choice stable, and makes it differ between peers.
 	var ranks [rankCount][]protocol.PeerID

@@ -64,6 +64,9 @@ type Table struct {
 	claims          []protocol.GenerationClaim // In group order. They are local, and outside the digests.
 	// encodedContacts are the other peers in the last result of EncodeWithContacts.
 	encodedContacts []protocol.PeerID
+	// preferredContacts are the last arguments of PreferContact, newest first.
+	preferredContacts []protocol.PeerID
+	contactObserver   func()
 
 	buckets    [bucketCount]bucket
 	rootDigest digest

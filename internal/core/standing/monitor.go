@@ -247,6 +247,9 @@ func (m *Monitor) askPeer(peer protocol.PeerID, done func(protocol.Message)) {
 			m.fetchNewerRoutes(peer, reply, done)
 			return
 		case *protocol.Revocation:
+			if reply.IsProxy {
+				m.table.PreferContact(peer) // The revocation makes this peer erase most addresses.
+			}
 			m.table.MergeContacts(reply.Contacts)
 			for _, order := range reply.Orders {
 				if _, err := m.table.MergeOrder(order); err != nil {
