@@ -3,6 +3,7 @@ package test
 import (
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"custody/internal/operator/admin"
@@ -23,6 +24,8 @@ func TestPeerStartsOnAReadOnlyFileSystemAndHandsOff(t *testing.T) {
 	cluster.StartPeer(peer)
 	cluster.ExpectDocuments(held)
 	waitForListedPeer(cluster, peer, "the peer reports its fault", func(row admin.Peer) bool { return row.Reason == protocol.RefusalUnwritableDisk })
+	verdict, _, _ := strings.Cut(runOnPeerDirectory(cluster, peer, "doctor").ExpectExitCode(1).Stdout, "\n")
+	expectOutputText(t, verdict, "read-only")
 	cluster.ResumeRotation()
 	for name := range held {
 		cluster.WaitForHandoffs(1, name)

@@ -36,6 +36,11 @@ func LacksFreeInode(directory string) bool {
 	return unix.Statfs(directory, &statistics) == nil && statistics.Files > 0 && statistics.Ffree == 0
 }
 
+// IsOnReadOnlyFileSystem reports whether the file system of directory is known to be mounted read-only.
+func IsOnReadOnlyFileSystem(directory string) bool {
+	return errors.Is(unix.Access(directory, unix.W_OK), unix.EROFS)
+}
+
 // GetAllocatedBytes returns the disk space of a file, which excludes its holes.
 func GetAllocatedBytes(information os.FileInfo) int64 {
 	const blockSize = 512

@@ -33,6 +33,9 @@ func GetFreeBytes(directory string) (int64, error) {
 // LacksFreeInode reports false, because this platform reports no limit of files.
 func LacksFreeInode(string) bool { return false }
 
+// IsOnReadOnlyFileSystem reports false, because this platform shows that only by a failed write.
+func IsOnReadOnlyFileSystem(string) bool { return false }
+
 // GetAllocatedBytes returns the size of a file, because this package creates no holes on this platform.
 func GetAllocatedBytes(information os.FileInfo) int64 { return information.Size() }
 

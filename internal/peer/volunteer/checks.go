@@ -98,7 +98,7 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 	} else {
 		obstacle := classifyMissingSocket(directory)
 		diagnosis.Progress, err = scanDisk(directory, obstacle)
-		diagnosis.Checks = []Check{checkUnresponsivePeer(obstacle, reportErr)}
+		diagnosis.Checks = []Check{checkUnresponsivePeer(directory, obstacle, reportErr)}
 	}
 	diagnosis.Checks = append(diagnosis.Checks,
 		checkSettings(directory), checkDisk(directory, report, diagnosis.Progress.DamagedLabelCount), checkCopies(directory, report),
@@ -106,7 +106,11 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 	return diagnosis, err
 }
 
-func checkUnresponsivePeer(obstacle Obstacle, err error) Check {
+func checkUnresponsivePeer(directory *datadir.Directory, obstacle Obstacle, err error) Check {
+	if errors.Is(err, control.ErrNotRunning) && obstacle != ObstacleStopped && fsutil.IsOnReadOnlyFileSystem(directory.Path) {
+		return newCheck("peer", health.LevelFailed, "running without its control socket, because the file system is read-only").
+			withNextStep("repair the file system, mount it writable, and restart the peer")
+	}
 	if errors.Is(err, control.ErrNotRunning) && obstacle != ObstacleStopped {
 		return newCheck("peer", health.LevelFailed, "running without its control socket").
 			withNextStep("if that lasts, restart it")
@@ -236,6 +240,8 @@ func checkDisk(directory *datadir.Directory, report *control.Report, damagedLabe
 			withNextStep("test or replace the disk, then run 'custody doctor --clear-damage'")
 	case report != nil && (report.Status.Record.Fault == protocol.RefusalHungDisk || report.Status.Record.Fault == protocol.RefusalUnwritableDisk):
 		return newFaultCheck("disk", report.Status.Record.Fault)
+	case fsutil.IsOnReadOnlyFileSystem(directory.Path):
+		return newFaultCheck("disk", protocol.RefusalUnwritableDisk)
 	case fsutil.LacksFreeInode(directory.Path):
 		return newCheck("disk", health.LevelFailed, "the file system has no free inode, so this peer cannot create a file").
 			withNextStep("delete files outside the data directory")
