@@ -282,6 +282,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Beside witnesses of an earlier release, a keyed delete replayed a failure](bug-keyed-delete-beside-an-earlier-release.md)
 - [A keyed delete that succeeded after 256 failures could apply again](bug-keyed-delete-beyond-its-sequence.md)
 - [A leader of an earlier release misses the later success of a keyed delete (open)](bug-keyed-delete-under-an-earlier-leader.md)
+- [Comparisons of views filled a slow uplink, so `status` and `ls` failed](bug-known-routes-fill-a-slow-uplink.md)
 - [Any error skipped the backup of labels, and labels that read as zeros were freed](bug-label-backup-skipped.md)
 - [A label far beyond the object file made the store refuse every batch](bug-label-beyond-the-object-file.md)
 - [The sender wiped although the receiver had not read its key back](bug-label-not-read-back.md)

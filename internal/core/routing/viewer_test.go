@@ -18,11 +18,19 @@ type clientFixture struct {
 	overrides map[protocol.PeerID]string
 	now       reactor.Instant
 	wallTime  protocol.Timestamp
+
+	routeRequestCount int
 }
 
-func (f *clientFixture) GetMonotonicTime() reactor.Instant                  { return f.now }
-func (f *clientFixture) GetWallTime() protocol.Timestamp                    { return f.wallTime }
-func (f *clientFixture) Send(_ protocol.PeerID, envelope protocol.Envelope) { f.lastSent = envelope }
+func (f *clientFixture) GetMonotonicTime() reactor.Instant { return f.now }
+func (f *clientFixture) GetWallTime() protocol.Timestamp   { return f.wallTime }
+
+func (f *clientFixture) Send(_ protocol.PeerID, envelope protocol.Envelope) {
+	f.lastSent = envelope
+	if request, isView := envelope.Body.Message.(*protocol.GetView); isView && len(request.KnownRoutes) > 0 {
+		f.routeRequestCount++
+	}
+}
 
 func newClientFixture() *clientFixture {
 	f := &clientFixture{overrides: map[protocol.PeerID]string{}}
@@ -134,6 +142,32 @@ func TestLocationFromAnOlderRouteThanTheClientsIsRefused(t *testing.T) {
 	for position, expected := range map[protocol.Position]protocol.Code{1: protocol.CodeNotWitness, 20: protocol.CodeOK} {
 		if err := f.AcceptLocation(0, protocol.Location{RoutePosition: position}, f.now); protocol.GetCode(err) != expected {
 			t.Errorf("the route at %d has the error %v, expected code %s", position, err, expected)
+		}
+	}
+}
+
+func TestOnlyAnIsolatedAnswerSendsTheKnownRoutesToEveryContact(t *testing.T) {
+	for isAdministrator, expectedCount := range map[bool]int{false: routeCheckCount, true: 0} {
+		f, isAccepted := newClientFixture(), false
+		f.viewer.IsAdministrator = isAdministrator
+		for id := range protocol.PeerID(comparedPeerCount) {
+			f.viewer.ProfileContacts = append(f.viewer.ProfileContacts, Contact{ID: id + 1, Address: "contact:7100"})
+		}
+		f.viewer.recordUse(0)
+		f.now += time.Second
+		f.viewer.compareViews()
+		if f.routeRequestCount != expectedCount {
+			t.Errorf("with isAdministrator %t, %d requests have routes, expected %d", isAdministrator, f.routeRequestCount, expectedCount)
+		}
+		// The running comparison started after the request of this answer.
+		f.now, f.routeRequestCount = f.now+time.Second, 0
+		f.viewer.awaitFreshView(f.viewer.getRequiredStart(0, true, time.Millisecond), func(error) { isAccepted = true })
+		if f.viewer.finishComparison(nil); isAccepted {
+			t.Fatal("a comparison that sent the routes to only some contacts has vouched for an isolated answer")
+		}
+		f.viewer.compareViews()
+		if f.viewer.finishComparison(nil); !isAccepted || f.routeRequestCount != comparedPeerCount {
+			t.Errorf("isAccepted is %t after %d requests with routes, expected true and %d", isAccepted, f.routeRequestCount, comparedPeerCount)
 		}
 	}
 }
