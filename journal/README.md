@@ -458,6 +458,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`salvage` reported 0 documents after its source had restarted](bug-salvage-count-resets.md)
 - [`salvage` ended although the absent peer could have a spare](bug-salvage-ends-beside-a-faulty-holder.md)
 - [`salvage` put all documents of a peer on a slow or full receiver](bug-salvage-ignores-receiver-capacity.md)
+- [`salvage` keeps a receiver that the revoked peer cannot reach (open)](bug-salvage-keeps-an-unreachable-receiver.md)
 - [`salvage` succeeded while records named the peer](bug-salvage-succeeds-beside-records.md)
 - [`salvage` waited for an emptied peer that was switched off](bug-salvage-waits-for-an-emptied-peer.md)
 - [Saving a kept copy failed if it had just moved](bug-save-fails-after-handoff.md)

@@ -243,3 +243,24 @@ func TestRevokeEndsTheSalvageOfAnUnlistedID(t *testing.T) {
 		t.Errorf("the revoked peer may still contact %s", actual)
 	}
 }
+
+func TestKnownIssueSalvageKeepsAReceiverThatItsSourceCannotReach(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 1, UsesProxy: true, PausesRotation: true})
+	source := listNonWitnesses(cluster)[0]
+	fillPeer(t, cluster, source, 1, 100)
+	killAndRevokePeers(cluster, source)
+	command := cluster.NewCommand("salvage", source.ID.String(), "--timeout", "30s")
+	testassert.RequireNoError(t, command.Start())
+	receiver := cluster.GetPeer(waitForSalvageReceiver(cluster, source.ID, 0))
+	cluster.CutLink(source, receiver)
+	cluster.StartPeer(source)
+	var violation error
+	if output := command.WaitForOutput(); output.ExitCode != 0 {
+		expectOutputText(t, output.Stderr, receiver.ID.String())
+		violation = errors.New(output.Stderr)
+	}
+	others := slices.DeleteFunc(cluster.GetPeers(), func(peer *testcluster.Peer) bool { return peer == source || peer == receiver })
+	cluster.RunCommand("salvage", source.ID.String(), "--receiver", others[0].ID.String()).ExpectExitCode(0)
+	testassert.ExpectKnownIssue(t, violation)
+}

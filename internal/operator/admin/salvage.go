@@ -83,7 +83,7 @@ func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayRepl
 	serial := readTable(a, func(table *directory.Table) uint64 { return table.GetSalvage(result.ID).Serial })
 	progressTime, receiverFault := time.Now(), ""
 	var formerReceivers []protocol.PeerID
-	obstacle, isAdopted := "has not reported to the receiver, so check that it runs", map[protocol.CopyRef]bool{}
+	obstacle, isAdopted := "", map[protocol.CopyRef]bool{}
 	var lastSentCount uint64
 	// applyNewestOrder also adopts the order of another command.
 	applyNewestOrder := func() error {
@@ -153,6 +153,9 @@ func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayRepl
 		}
 		return report.PendingCount == 0, nil
 	})
+	if obstacle == "" {
+		obstacle = fmt.Sprintf("has not reported to the receiver %s, so check that it runs, and if it does, name another with --receiver", result.Receiver)
+	}
 	if errors.Is(err, context.DeadlineExceeded) && receiverFault != "" {
 		return protocol.NewError(protocol.CodeNoReceiver, "%s, and peer %s %s: repeat the command for another receiver", receiverFault, result.ID, obstacle)
 	} else if errors.Is(err, context.DeadlineExceeded) {
