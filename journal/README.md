@@ -145,6 +145,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`audit` missed a kept copy that rotated](bug-audit-misses-a-rotating-kept-copy.md)
 - [`audit` passed beside a kept copy on a revoked holder](bug-audit-passes-beside-an-unreadable-kept-copy.md)
 - [One read error made `audit` call all copies of a holder stranded](bug-audit-read-error-strands-a-holder.md)
+- [An alerted peer lost its alert by moving into a cleared domain](bug-cleared-domain-ends-a-newcomers-alert.md)
 - [`doctor` called a read-only disk "ok", and advised a restart](bug-doctor-calls-a-read-only-disk-ok.md)
 - [An intact peer that had emptied its label file blocked a recovery](bug-emptied-label-file-counts-as-lost.md)
 - [A power failure directly after "safe" brought encrypted bytes back](bug-power-failure-undoes-safe.md)

@@ -73,6 +73,17 @@ func (t *Table) CreateClearOrder(peers []protocol.PeerID, domain string) protoco
 	return newClearOrder(peers, domain, alerts)
 }
 
+// CreateClearOrders splits the result of CreateClearOrder, so that the order with domain lists only the alerts on domain.
+// It would otherwise end another alert also for each peer that moves into domain later.
+func (t *Table) CreateClearOrders(peers []protocol.PeerID, domain string) []protocol.Order {
+	order, domainOrder := t.CreateClearOrder(peers, domain), newClearOrder(peers, domain, t.effects.getDomainAlerts(domain).alerts)
+	if domain == "" || len(order.ClearedAlerts) == len(domainOrder.ClearedAlerts) {
+		return []protocol.Order{order}
+	}
+	order.Domain = ""
+	return []protocol.Order{order, domainOrder}
+}
+
 // CreateMovedPeersClearOrder returns the order that ends the alerts on domain for the peers that they name by ID, except
 // for currentPeers. It ends no other alert on those peers. Its Peers is empty if no such order is needed.
 func (t *Table) CreateMovedPeersClearOrder(domain string, currentPeers []protocol.PeerID) protocol.Order {

@@ -69,7 +69,9 @@ func TestOnlyTheAuthoritySuspendsAnAdministrator(t *testing.T) {
 
 func clearDomain(table *Table, domain string, currentPeers ...protocol.PeerID) {
 	testassert.RequireValue(table.MergeOrder(SignOrder(orderKey, table.CreateMovedPeersClearOrder(domain, currentPeers))))
-	testassert.RequireValue(table.MergeOrder(SignOrder(orderKey, table.CreateClearOrder(currentPeers, domain))))
+	for _, order := range table.CreateClearOrders(currentPeers, domain) {
+		testassert.RequireValue(table.MergeOrder(SignOrder(orderKey, order)))
+	}
 }
 
 func TestClearOfADomainKeepsOtherAlertsOnAMovedPeer(t *testing.T) {

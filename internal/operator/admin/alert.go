@@ -63,17 +63,22 @@ func (a *Admin) ClearAlert(ctx context.Context, scope AlertScope) (AlertResult, 
 	movedOrder := readTable(a, func(table *directory.Table) protocol.Order {
 		return table.CreateMovedPeersClearOrder(scope.Domain, peers)
 	})
-	var moved AlertResult
+	var result AlertResult
 	if len(a.listPeersInScope(AlertScope{Peers: movedOrder.Peers}).active) > 0 {
 		var err error
-		if moved, err = a.deliverAlertOrder(ctx, movedOrder); err != nil {
-			return moved, err
+		if result, err = a.deliverAlertOrder(ctx, movedOrder); err != nil {
+			return result, err
 		}
 	}
-	result, err := a.deliverAlertOrder(ctx, readTable(a, func(table *directory.Table) protocol.Order { return table.CreateClearOrder(peers, scope.Domain) }))
-	result.Peers = sortIDs(append(result.Peers, moved.Peers...))
-	result.UnreachablePeers = sortIDs(append(result.UnreachablePeers, moved.UnreachablePeers...))
-	return result, err
+	for _, order := range readTable(a, func(table *directory.Table) []protocol.Order { return table.CreateClearOrders(peers, scope.Domain) }) {
+		delivered, err := a.deliverAlertOrder(ctx, order)
+		result.Peers = sortIDs(append(result.Peers, delivered.Peers...))
+		result.UnreachablePeers = sortIDs(append(result.UnreachablePeers, delivered.UnreachablePeers...))
+		if err != nil {
+			return result, err
+		}
+	}
+	return result, nil
 }
 
 func (a *Admin) deliverAlertOrder(ctx context.Context, order protocol.Order) (AlertResult, error) {
