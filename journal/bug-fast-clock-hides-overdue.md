@@ -8,6 +8,7 @@
 - **Second fix:** That left out a holder that is unreachable, is cut off from its witnesses or has just restarted. Each replica now notes on its monotonic clock when it learned of a hold.
   The time since then is a lower bound of the hold duration, so it can add an overdue document, but no false one. Followers measure too, so an election loses nothing.
 - **Third fix:** A holder that is cut off from its witnesses adds its old copies too. It cannot know which are obsolete, so `status` subtracts its surplus of copies over records. The audit asks only for recorded ones.
+  In a partial survey that subtraction [counted on-time documents](bug-unavailable-group-makes-others-overdue.md), and was undone.
 - **Rejected:** Counting every record that is dated in the future as overdue. Under a leader whose clock is behind, that is every record.
 - **Cost:** Four appended fields, and 8 bytes of memory for each batch. The count in `status` can include an overdue bucket marker.
 - **Still open:** A leader that has restarted or loaded a snapshot measures from then on. If the holder adds nothing either, the report comes up to an epoch plus 60 s late. A leader of an earlier release measures nothing.
