@@ -31,7 +31,9 @@
 - **Narrowed:** A clean stop writes `copies/closed`, with the checksum and the label file's modification time. That record overrides `copies/checksum`, and labels that contradict it count as zeroed ones, also across restarts (`copies/mismatch`). None of the three losses then occurs.
   A healthy store cannot contradict it: `Close` writes none beside a running or failed write, `Open` durably removes it before the first write, and a write by an earlier release changes the time. It costs one small file at each stop, and one directory sync at the next start.
   The exception is a downgraded peer that loses power before its file system has saved the new time. It then needs `doctor --clear-damage` if a document or group is lost.
-  Tests: `TestStaleLabelPageAfterACleanStopKeepsASpare`, `TestRecoveryWithoutALedgerWaitsForAStaleLabelPageAfterACleanStop`, `TestStaleChecksumAfterAClosePermitsNoOverwrite`, `TestHealthyStoreContradictsNoCloseRecord`.
+  An independent tester found that a repaired disk stayed damaged, because the first version of `copies/mismatch` expired with any write or copy. Its checksum now follows the writes, and a match ends the damage without being a proof.
+  A crash during such a write, or the wipe of a label that only the stale page had, still leaves it to `doctor --clear-damage`.
+  Tests: `TestStaleLabelsAfterACloseAreDamageUntilTheyAreReadOrCleared`, `TestStaleLabelPageAfterACleanStopKeepsASpare`, `TestRecoveryWithoutALedgerWaitsForAStaleLabelPageAfterACleanStop`, `TestStaleChecksumAfterAClosePermitsNoOverwrite`, `TestHealthyStoreContradictsNoCloseRecord`.
 - **What remains:** A kill, a power failure, and a label file that was replaced, which has another time, like one that an earlier release wrote. The three known issues run those cases. A clean stop usually hands all copies off, so it is the rarer case.
   After a kill, the record of the running peer is no evidence: a disk that was unplugged loses that unsynced write, and the boot ID stays.
 - **Dropped:** A store that durably removes `copies/closed` before each write of labels, and syncs it again after the last concurrent one. `BenchmarkRotation/4KiB/batch=16` fell from 27,900–32,700 objects a second to 12,700–13,700, in three alternating runs on a loaded machine.

@@ -14,7 +14,8 @@ import (
 // A power failure or a kill also leaves labels that do not match checksumFileName, so that mismatch is no evidence of damage.
 // Close therefore writes closedFileName, with the checksum and the modification time of the label file. That record is valid
 // while the time is unchanged, which excludes a write by an earlier release. Open removes the file, or renames it to
-// mismatchFileName if the labels contradict it. That file stays until the checksum is verified or the volunteer clears the damage.
+// mismatchFileName if the labels contradict it. Its checksum follows later writes without a sync, so a match
+// only ends the damage, and is no proof. So do the release of the unlabelled bytes, and the volunteer's order.
 const (
 	closedFileName   = "closed"
 	mismatchFileName = "mismatch"
@@ -25,9 +26,22 @@ func encodeCloseRecord(checksum uint64, labelFile fs.FileInfo) []byte {
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, checksum), uint64(labelFile.ModTime().UnixNano()))
 }
 
-// loadCloseRecord replaces the saved checksum by that of the file name, if its record is valid.
-func (c *labelChecksum) loadCloseRecord(name string, labelFile fs.FileInfo) (isValid bool) {
-	contents, err := os.ReadFile(filepath.Join(filepath.Dir(c.path), name))
+// loadMismatch takes an unreadable file for one that no labels match.
+func (c *labelChecksum) loadMismatch() {
+	contents, err := os.ReadFile(filepath.Join(filepath.Dir(c.path), mismatchFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	c.hasMismatchFile.Store(true)
+	c.hasSavedFile = false // It may be as outdated as the labels.
+	if len(contents) >= checksumSize {
+		c.expected = binary.LittleEndian.Uint64(contents)
+	}
+}
+
+// loadCloseRecord replaces the saved checksum by that of closedFileName, if its record is valid.
+func (c *labelChecksum) loadCloseRecord(labelFile fs.FileInfo) (isValid bool) {
+	contents, err := os.ReadFile(filepath.Join(filepath.Dir(c.path), closedFileName))
 	if err != nil || len(contents) != closeRecordSize {
 		return false
 	}
@@ -43,23 +57,39 @@ func (s *Store) consumeCloseRecord() {
 	c, directory := &s.checksum, s.allocator.directory
 	// A damaged or zeroed label explains a mismatch, and is itself found at each start.
 	if c.wasClosed && s.MayLackLabels() && s.allocator.damagedLabelCount.Load() == 0 && !s.HasZeroedLabels() {
+		c.expected = c.saved
 		c.hasMismatchFile.Store(true)
+		c.matchesExpected.Store(false)
 		if os.Rename(filepath.Join(directory, closedFileName), filepath.Join(directory, mismatchFileName)) == nil {
 			_ = fsutil.SyncDirectory(directory)
 		}
 		return
 	}
 	_ = removeFiles(directory, closedFileName)
-	s.removeResolvedMismatch()
+	s.updateMismatchFile()
 }
 
 // hasMismatch reports whether the labels have contradicted the record of a Close.
-func (s *Store) hasMismatch() bool { return s.checksum.hasMismatchFile.Load() && s.MayLackLabels() }
+func (s *Store) hasMismatch() bool {
+	return s.checksum.hasMismatchFile.Load() && !s.checksum.matchesExpected.Load() && s.MayLackLabels()
+}
 
-// removeResolvedMismatch leaves the file to a later call after an error.
-func (s *Store) removeResolvedMismatch() {
-	if c := &s.checksum; c.isVerified.Load() && c.hasMismatchFile.Load() {
+// updateMismatchFile removes that file, or writes the checksum of the stored and the unread labels. A later call repeats it after an error.
+func (s *Store) updateMismatchFile() {
+	c := &s.checksum
+	if !c.hasMismatchFile.Load() {
+		return
+	}
+	if !s.hasMismatch() {
 		c.hasMismatchFile.Store(removeFiles(s.allocator.directory, mismatchFileName) != nil)
+		return
+	}
+	s.mutex.RLock()
+	checksum := c.current ^ c.expected ^ c.loaded
+	s.mutex.RUnlock()
+	if file, err := os.OpenFile(filepath.Join(s.allocator.directory, mismatchFileName), os.O_WRONLY, 0); err == nil {
+		_, _ = file.Write(binary.LittleEndian.AppendUint64(nil, checksum))
+		_ = file.Close()
 	}
 }
 

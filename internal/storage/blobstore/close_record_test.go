@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/base/fsutil"
 	"custody/internal/protocol"
 	"custody/test/testassert"
 	"custody/test/testdisk"
@@ -21,6 +22,7 @@ func createStaleStore(t *testing.T, secondSize int64, staleNames ...string) (dir
 	directory = t.TempDir()
 	store, _ := openTestStore(t, directory, Options{})
 	storeObjects(t, store, 1, 100)
+	testassert.RequireValue(writeBytes(store, createLabels(2, secondSize))).Discard() // It leaves the second label page free.
 	staleFiles := map[string][]byte{}
 	for _, name := range staleNames {
 		staleFiles[name] = readFile(t, directory, name)
@@ -39,6 +41,14 @@ func TestStaleLabelsAfterACloseAreDamageUntilTheyAreReadOrCleared(t *testing.T) 
 		"read after a restart": func(t *testing.T, store *Store, labelFile []byte) {
 			testassert.RequireNoError(t, store.Close())
 			testdisk.ReplaceContents(t, filepath.Join(store.allocator.directory, labelFileName), labelFile)
+		},
+		"read after a batch, a wipe and a copy": func(t *testing.T, store *Store, labelFile []byte) {
+			storeObjects(t, store, 3, 100)
+			testassert.RequireNoError(t, errors.Join(store.Wipe(testGroup, getRefs(createLabels(1, 100)...)), store.Close()))
+			repaired := readFile(t, store.allocator.directory, labelFileName)
+			copy(repaired[fsutil.PageSize:], labelFile[fsutil.PageSize:])
+			testassert.RequireNoError(t, os.WriteFile(filepath.Join(store.allocator.directory, labelFileName), repaired, 0o600))
+			requireEqual(t, "MayLackLabels", openCopiedStore(t, store.allocator.directory).MayLackLabels(), true)
 		},
 		"released":  func(_ *testing.T, store *Store, _ []byte) { store.ReleaseUnlabelledSpace() },
 		"discarded": func(t *testing.T, store *Store, _ []byte) { testassert.RequireNoError(t, store.DiscardDamagedLabels()) },

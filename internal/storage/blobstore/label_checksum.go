@@ -30,12 +30,14 @@ type labelChecksum struct {
 	// isVerified is set once no label that the store has not read can refer to its bytes.
 	isVerified      atomic.Bool
 	hasMismatchFile atomic.Bool
+	matchesExpected atomic.Bool
 	wasClosed       bool // The start found a valid closedFileName.
 
 	// Guarded by Store.mutex.
 	current      uint64 // Of the stored copies.
 	loaded       uint64 // Of the labels that have been read from the label file.
 	saved        uint64 // The contents of the file at the start.
+	expected     uint64 // The checksum of mismatchFileName at the start.
 	hasSavedFile bool
 	// followsLabelFile is false if the label file was modified later, as by an earlier release. The checksum then explains no unverified slot.
 	followsLabelFile bool
@@ -76,14 +78,8 @@ func (c *labelChecksum) loadFile(directory string) {
 	checksumFile, checksumErr := os.Stat(c.path)
 	labelFile, labelErr := os.Stat(filepath.Join(directory, labelFileName))
 	c.followsLabelFile = checksumErr == nil && labelErr == nil && !checksumFile.ModTime().Before(labelFile.ModTime())
-	if _, err := os.Stat(filepath.Join(directory, mismatchFileName)); err == nil {
-		c.hasMismatchFile.Store(true)
-		c.hasSavedFile = false // It may be as outdated as the labels.
-	}
-	if labelErr == nil {
-		c.loadCloseRecord(mismatchFileName, labelFile)
-		c.wasClosed = c.loadCloseRecord(closedFileName, labelFile)
-	}
+	c.loadMismatch()
+	c.wasClosed = labelErr == nil && c.loadCloseRecord(labelFile)
 }
 
 // verifyChecksum must follow each read of labels. After Open it requires allocator.mutex.
@@ -91,6 +87,7 @@ func (s *Store) verifyChecksum() {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	c := &s.checksum
+	c.matchesExpected.Store(c.expected != 0 && c.expected == c.loaded)
 	if c.hasSavedFile && (c.saved == c.loaded || c.saved == c.loaded^c.bootHash) {
 		s.allocator.matchesChecksum = c.followsLabelFile
 		s.allocator.publishUsage()
@@ -123,7 +120,7 @@ func (s *Store) saveChecksum(isClosing bool) error {
 			return err
 		}
 	}
-	s.removeResolvedMismatch()
+	s.updateMismatchFile()
 	if !isClosing && !c.isReplaced {
 		if err := c.removeFile(); err != nil {
 			return err
