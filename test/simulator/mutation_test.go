@@ -27,7 +27,7 @@ type mutation struct {
 // withoutHistoryIDs removes the evidence of a fork that history IDs give a recovery.
 var withoutHistoryIDs = []mutation{
 	{file: "core/ledger/log_history.go", original: "!l.recovery.isExtended || origin.History == 0 ||", replacement: "true ||"},
-	{file: "core/ledger/recovery.go", original: "l.listProjectedSpanEnds(projected)", replacement: "l.listProjectedSpanEnds(projected)[:0]"},
+	{file: "core/ledger/recovery.go", original: "l.inheritSpans(projected.logHistory.spanEnds,", replacement: "l.inheritSpans(nil,"},
 	{file: "core/multiraft/foreign_copies.go", original: "return rolledBackCount >", replacement: "return false && rolledBackCount >"},
 }
 

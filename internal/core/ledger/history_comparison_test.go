@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"custody/internal/protocol"
@@ -76,6 +77,21 @@ func TestSilenceOfAnotherHistoryEndsNoStoreOfTheFreshestLog(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Only the second survivor has applied the commands that the third one lacks.
+func TestForkIsFoundBehindASurvivorThatHasAppliedNoneOfIt(t *testing.T) {
+	lagging := newFixture(t)
+	intact, restored := lagging.cloneFixture(), lagging.cloneFixture()
+	intact.leadership, restored.leadership = 1, 2
+	intact.prepareStore(intact.newStore(peerB, "lost"))
+	restored.applyCommand(peerA, &protocol.Abort{})
+	restored.storeObjects(peerA, "later")
+	lagging.beginGenerationWithLog(UnconfirmedLog{LastTerm: 2, Entries: slices.Repeat([]protocol.LogEntry{newFiller(2)}, 4)})
+	lagging.mergeLedger(restored, UnconfirmedLog{LastTerm: 2})
+	lagging.mergeLedger(intact, UnconfirmedLog{LastTerm: 3})
+	lagging.adoptStore("lost", intact.GetLastCommand())
+	lagging.expectKeptStore("lost", intact.GetLastCommand())
 }
 
 // Each survivor has a prefix of one log, and one also has entries of a deposed leader.

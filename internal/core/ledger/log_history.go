@@ -61,20 +61,35 @@ func (l *Ledger) mergeLogHistory(page *protocol.MergeSurvivor) {
 	isPageFresher := func(generation protocol.Generation) bool {
 		return isFresher(findLog(page.Logs, generation), findLog(l.recovery.logs, generation))
 	}
+	var appliedCommands []protocol.HistoryPoint // Of the logs that are not retained.
 	for _, pageLog := range page.Logs {
 		generation := pageLog.Applied.GetGeneration()
 		freshest, other, otherApplied := l.logHistory.spanEnds, page.HistorySpanEnds, pageLog.Applied
 		if isPageFresher(generation) {
 			freshest, other, otherApplied = other, freshest, findLog(l.recovery.logs, generation).Applied
 		}
-		if slices.ContainsFunc(other, func(end protocol.HistoryPoint) bool {
-			return end.Position.GetGeneration() == generation && end.Position <= otherApplied && isMissingFromSpans(freshest, end)
-		}) {
-			l.recovery.assumeForkIn(generation)
+		for _, end := range other {
+			if end.Position.GetGeneration() != generation || end.Position > otherApplied {
+				continue
+			}
+			if appliedCommands = append(appliedCommands, end); isMissingFromSpans(freshest, end) {
+				l.recovery.assumeForkIn(generation)
+			}
 		}
 	}
 	if len(page.HistorySpanEnds) > 0 && page.End == (protocol.ObjectID{}) {
 		l.inheritSpans(page.HistorySpanEnds, isPageFresher)
+		l.addSpanEnds(appliedCommands...)
+	}
+}
+
+// addSpanEnds splits the spans at those of commands that they include, so that a later merge compares them. It changes no result of GetHistoryID.
+func (l *Ledger) addSpanEnds(commands ...protocol.HistoryPoint) {
+	for _, command := range commands {
+		ends := l.logHistory.spanEnds
+		if index := findSpan(ends, command.Position); command.History != 0 && l.GetHistoryID(command.Position) == command.History && ends[index] != command {
+			l.logHistory.spanEnds = slices.Insert(slices.Clone(ends), index, command)
+		}
 	}
 }
 
@@ -122,12 +137,6 @@ func (l *Ledger) isUnidentifiedEntry(position protocol.Position) bool {
 // NeedsUnconfirmedWipe reports whether RequiresForkAssumption may need the unconfirmed wipe of ref, because a listing of holder may still offer that copy.
 func (l *Ledger) NeedsUnconfirmedWipe(holder protocol.PeerID, ref protocol.CopyRef) bool {
 	return l.IsUnasked(holder) && l.isUnidentifiedEntry(protocol.Position(ref.Transfer))
-}
-
-// listProjectedSpanEnds returns the spans of projected, with the last applied command as a further end, which a merge compares.
-func (l *Ledger) listProjectedSpanEnds(projected projection) []protocol.HistoryPoint {
-	ends, last := projected.logHistory.spanEnds, l.GetLastCommand()
-	return slices.Compact(slices.Insert(slices.Clone(ends), findSpan(ends, last.Position), last))
 }
 
 // GetLastCommand returns the point of the last applied command. Its History is zero if it is unknown.

@@ -112,9 +112,10 @@ func (l *Ledger) BeginGeneration(route protocol.Route, replaced protocol.Generat
 	state.kept.updateVersions(func(known *protocol.KnownVersion) { known.Record.Damage = protocol.CodeUnrecovered })
 	l.applied, l.route, l.lastOutcome, l.lastStore = route.Position, route, 0, route.Position
 	l.outcomes.horizon, l.keys.horizon = route.Position, route.Position
-	spanEnds := l.listProjectedSpanEnds(projected)
+	lastCommand := l.GetLastCommand()
 	l.ResetLogHistory()
-	l.inheritSpans(spanEnds, func(protocol.Generation) bool { return true })
+	l.inheritSpans(projected.logHistory.spanEnds, func(protocol.Generation) bool { return true })
+	l.addSpanEnds(lastCommand)
 }
 
 // weakenEvidence makes a survivor that has missed the generation of firstVersion withhold what it knows as obsolete,
