@@ -247,6 +247,16 @@ The checker now accepts exit code 4 with that code only if it has itself killed 
 |---|---|---|
 | `TestMutationsAreCaught` | Three mutations that run without history IDs also run without their comparison in a merge. | That comparison detects the forks that the mutated rule misses. The rule remains for survivors of earlier releases. |
 
+## Changed after further seeds of the recovery
+
+Each change follows [a failure](further-simulator-seeds.md#recoveries) under a seed that CI does not run. No seed, limit or random draw of a passing run has changed.
+
+| Test | Change | Reason |
+|---|---|---|
+| The oracle's `observeRecord` | **Weaker** in one case: with `--accept-stale`, the adoption of a store that no group has committed is final only once the group is open. | It already allowed that while a witness is awaited. A closed group serves nothing, and merges any ledger. Committed stores stay protected. |
+| `markHistory` | The history also starts with the value of an object whose holder `--accept-stale` has left unasked. | It took that object for absent. A "not found" for it now fails the run, and its true value passes. |
+| `runEqualVersionScenario` | It repeats a revocation that no running peer has. | The real command needs three confirmations. The assertions are unchanged. |
+
 ## Changed with two narrowed stalls
 
 | Test | Change | Reason |

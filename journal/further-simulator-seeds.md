@@ -16,6 +16,16 @@ A shorter timeout at the receiver would end streams during elections, and would 
 
 With the fix for failing receivers, 2,000 new runs of `TestLastingFaultSeeds` from seed 21000001 passed, and 2,000 of `TestSeeds` from 22000001. Before it, only seed 21000113 failed, after 30 refused streams.
 
+## Recoveries
+
+2,000 new seeds from 31000001 ran for each of the eleven other random tests. Five failed, also at 96b3fbb5. In each the product was right and the test wrong; [changed-tests.md](changed-tests.md#changed-after-further-seeds-of-the-recovery) has the corrections.
+
+| Test | Seeds | Cause |
+|---|---|---|
+| `TestRecoverySeeds` | 31000919 | With `--accept-stale`, a closed group adopted a store, and then merged a returning ledger in which its `Abort` had committed. The oracle protected the aborted copy. |
+| `TestRevocationSeeds` | 31000519 | With `--accept-stale`, an unasked holder returned after the checked history had begun. The model took its object for absent, although the group had only refused it. |
+| `TestEqualVersionSeeds` | 31000571, 31001886, 31001946 | The scenario gave a revocation to one peer and stopped that peer at once, so it never took effect. |
+
 ## Tests that a change of schedule can fail
 
 | Test | Further seeds | Cause |

@@ -688,6 +688,11 @@ func runEqualVersionScenario(c *cluster) {
 			h.startPeer()
 		}
 	}
+	for _, h := range revoked { // The loop may have stopped the only peer that has its order.
+		if !slices.ContainsFunc(c.listRunningHosts(), func(other *host) bool { return other.table.IsRevoked(h.record.ID) }) {
+			c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{h.record.ID}})
+		}
+	}
 	c.RunFor(10 * time.Second)
 	contact := c.findRunningHost()
 	runRecovery := func(options recovery.Options) {

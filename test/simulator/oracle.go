@@ -204,9 +204,11 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 	}
 	object.record, object.exists = *record, true
 	// A group that awaits a witness may yet learn that a store which it has adopted never committed.
+	// With --accept-stale it awaits none, but still merges the ledger of one that returns before it has opened.
 	state := o.getGroupState(record.Label.Object)
+	mayMerge := state.ledger.IsAwaitingWitness() || o.acceptsStale && state.ledger.IsRecovering() && !state.ledger.GetProgress().IsOpen
 	isInherited := protocol.Position(record.Label.Version).GetGeneration() < state.position.GetGeneration()
-	if record.Label.Version <= object.newest.ref.Version || !isInherited || !state.ledger.IsAwaitingWitness() {
+	if record.Label.Version <= object.newest.ref.Version || !isInherited || !mayMerge {
 		object.newest.observeRecord(record)
 		// The adoption is final now. If its copy was lost meanwhile, no later generation vouches for that version again.
 		if record.Label.Version == object.provisional.Version && o.lostCopies[getCopyKey(object.provisional)] && record.Label.Version > object.newest.ref.Version {

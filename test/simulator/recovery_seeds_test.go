@@ -219,7 +219,12 @@ func (s *recoveryScenario) markHistory() (restartHistory func()) {
 			open = append(open, new(*op))
 		}
 	}
-	for _, object := range s.group.objects {
+	for _, id := range s.objects {
+		// With --accept-stale, the object of an unasked holder gets its record later.
+		object := s.oracle.objects[id]
+		if object == nil || !object.exists && !(s.oracle.isProtected(object) && s.oracle.isGivenUp(object)) {
+			continue
+		}
 		label := object.record.Label
 		for _, cl := range s.clients {
 			// The history names a version by its value, but a recovery may adopt another attempt of the same store.
