@@ -337,6 +337,26 @@ func TestEvacuationChoosesASlowReceiverIfTheFastOnesStall(t *testing.T) {
 	})
 }
 
+func TestHolderReturnsToARecoveredReceiverBesideAStallingOne(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		c.storeLargeDocuments(c.objects, 1_000_000)
+		holder, receivers := c.getHolder(c.objects[0]), c.listReceivers()
+		recovering, stalling := receivers[0], receivers[1]
+		for _, h := range receivers[2:] {
+			h.disk.quota = 1
+		}
+		recovering.failsStreams, stalling.dropsIncomingStreams = true, true
+		c.setRotationPaused(false)
+		c.RunFor(time.Minute)
+		recovering.failsStreams = false
+		c.waitForCondition(c.epoch+protocol.GracePeriod, "the object has changed holder", func() bool { return c.getHolder(c.objects[0]) != holder })
+		for _, h := range receivers {
+			h.disk.quota, h.dropsIncomingStreams = 0, false
+		}
+	})
+}
+
 func TestOutagesOfAHolderSendNoDocumentToASlowReceiver(t *testing.T) {
 	t.Parallel()
 	for _, refusingCount := range []int{0, 1} {

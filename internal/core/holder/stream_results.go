@@ -107,10 +107,15 @@ func (h *Holder) getFailedReceiver(peer protocol.PeerID) failedReceiver {
 }
 
 // listFaultyReceivers returns the peers that have failed every stream for minFaultPeriod.
+// It omits those whose last failure precedes that of any other peer, so that each gets another stream and can show its recovery.
 func (h *Holder) listFaultyReceivers() (ids []protocol.PeerID) {
 	for _, failed := range h.streamResults.failedReceivers {
-		if h.reactor.GetNow() < failed.expiresAt && failed.lastFaultAt-failed.firstFaultAt >= minFaultPeriod {
+		switch {
+		case h.reactor.GetNow() >= failed.expiresAt:
+		case failed.lastFaultAt-failed.firstFaultAt >= minFaultPeriod:
 			ids = append(ids, failed.id)
+		default:
+			ids = nil
 		}
 	}
 	return ids
