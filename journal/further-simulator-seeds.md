@@ -36,3 +36,11 @@ With the fix for failing receivers, 2,000 new runs of `TestLastingFaultSeeds` fr
 | `TestPeerCostDoesNotGrowWithThePopulation` | 4 of 4 passed, with 1.13 to 1.29 times the messages in a storm, against 1.3. | The smaller archive's cost varies with the routes that its storm changes, and the larger one compares directories for longer. |
 
 The last three are unchanged, and can still fail under another schedule. Their limits are targets of speed and cost; P5 allows these holds 120 s.
+
+## Recoveries
+
+With [the comparison of the survivors' histories](bug-freshest-history-vouches-for-another.md), `TestRecoverySeeds`, `TestSleepingWitnessSeeds`, `TestCombinedRecoveryFaultSeeds` and `TestInterruptedRecoverySeeds` each ran 1,500 seeds from 20000,
+and 300 from 30000. That comparison reported no fork in any.
+
+Only seed 30137 of `TestCombinedRecoveryFaultSeeds` failed, as it does without it. A recovery adopted the copy of a pending rescue, which closed that transfer, and the sender rightly rescued the unverified record again.
+`observeAdoption` takes an entry that closes the transfer for its `Commit`, so the oracle refuses that second rescue. The oracle is unchanged.
