@@ -222,7 +222,7 @@ func (s *recoveryScenario) markHistory() (restartHistory func()) {
 	for _, id := range s.objects {
 		// With --accept-stale, the object of an unasked holder gets its record later.
 		object := s.oracle.objects[id]
-		if object == nil || !object.exists && !(s.oracle.isProtected(object) && s.oracle.isGivenUp(object)) {
+		if object == nil || !object.exists && (!s.oracle.isProtected(object) || !s.oracle.isGivenUp(object)) {
 			continue
 		}
 		label := object.record.Label
