@@ -263,3 +263,10 @@ Each change follows [a failure](further-simulator-seeds.md#recoveries) under a s
 |---|---|---|
 | `TestKnownIssueFailingFastReceiversHideASlowOne` | Its unchanged case must pass, as `TestSlowReceiverIsChosenIfEveryFastOneRefusesItsStreams`. | [Fixed.](bug-failing-fast-receivers-hide-a-slow-one.md) A new known issue has stalled streams. |
 | `TestKnownIssueRemovedWitnessKeepsItsLogBesideTwoCutLinks` | Its case must pass under every seed, as `TestRemovedWitnessDeletesItsLogBesideTwoCutLinks`. | [Fixed.](bug-removed-witness-keeps-its-log.md) A new known issue has three cut links. |
+
+## Changed with the last fixes of the operator's commands
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestKnownIssuePeersDialAnyAnnouncedAddress` | **After a failure.** The other program listens on the peer's own host, and the test sends the peer the request of `doctor`. It requires the same connection. | A peer on loopback runs no dial-back, and an idle archive need not dial it: in one run nobody did for 2 minutes. |
+| `TestKnownIssueSweepOnACongestedLinkOverstatesAnOutage` | Its unchanged case must pass, as `TestSweepOnACongestedLinkDoesNotOverstateAnOutage`. | It is fixed. |

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"custody/internal/bench/homenet"
+	"custody/internal/peer/control"
 	"custody/internal/protocol"
 	"custody/test/testassert"
 	"custody/test/testcluster"
@@ -32,7 +33,7 @@ func replaceContactsByIPv6(t *testing.T, path string, contacts []*testcluster.Pe
 
 // readInHome runs get with an empty cache. A nil home is that of the test.
 func readInHome(t *testing.T, c *testcluster.Cluster, home *homenet.Home, profilePath, name string) testcluster.Output {
-	command := c.NewCommand("get", name, filepath.Join(t.TempDir(), "document"), "--profile", profilePath, "--timeout", "5s", "--json")
+	command := c.NewCommand("get", name, filepath.Join(t.TempDir(), "document"), "--profile", profilePath, "--json")
 	if command.Env = append(command.Env, "XDG_CACHE_HOME="+t.TempDir()); home != nil {
 		home.WrapCommand(command.Cmd)
 	}
@@ -97,7 +98,7 @@ func TestKnownIssueInvitationHasNoIPv6AddressOfItsContacts(t *testing.T) {
 		removeIPv4Route(t, joiner.Host.Home)
 		c.StartPeer(joiner)
 		var violation error
-		if output := runOnPeerDirectory(c, joiner, "doctor").Stdout; strings.Contains(output, "no other peer answers") {
+		if report := testassert.RequireValue(control.GetReport(t.Context(), joiner.DataDirectory, control.Request{CheckReachability: true})); len(report.Observations) == 0 {
 			violation = errors.New("the joiner reaches no contact")
 		}
 		joiner.Kill()

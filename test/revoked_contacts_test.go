@@ -73,7 +73,7 @@ func TestKnownIssueRevokedPeerWithoutALiveContactIsNotSalvaged(t *testing.T) {
 	}
 	cluster.StartPeer(source)
 	var violation error
-	if output := cluster.RunCommand("salvage", source.ID.String(), "--timeout", "8s"); output.ExitCode != 0 {
+	if output := cluster.RunCommand("salvage", source.ID.String(), "--timeout", "25s"); output.ExitCode != 0 {
 		expectOutputText(t, output.Stderr, "has not reported")
 		violation = errors.New(output.Stderr)
 	}

@@ -250,7 +250,7 @@ func TestKnownIssueSalvageKeepsAReceiverThatItsSourceCannotReach(t *testing.T) {
 	source := listNonWitnesses(cluster)[0]
 	fillPeer(t, cluster, source, 1, 100)
 	killAndRevokePeers(cluster, source)
-	command := cluster.NewCommand("salvage", source.ID.String(), "--timeout", "30s")
+	command := cluster.NewCommand("salvage", source.ID.String(), "--timeout", "30s", "--reply-timeout", "15s")
 	testassert.RequireNoError(t, command.Start())
 	receiver := cluster.GetPeer(waitForSalvageReceiver(cluster, source.ID, 0))
 	cluster.CutLink(source, receiver)
