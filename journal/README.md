@@ -148,6 +148,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [An alerted peer lost its alert by moving into a cleared domain](bug-cleared-domain-ends-a-newcomers-alert.md)
 - [`doctor` called a read-only disk "ok", and advised a restart](bug-doctor-calls-a-read-only-disk-ok.md)
 - [An intact peer that had emptied its label file blocked a recovery](bug-emptied-label-file-counts-as-lost.md)
+- [Comparisons of views filled a slow uplink, so `status` and `ls` failed (partly open)](bug-known-routes-fill-a-slow-uplink.md)
 - [A power failure directly after "safe" brought encrypted bytes back](bug-power-failure-undoes-safe.md)
 - [`audit` succeeded beside a disk that it had not checked](bug-audit-succeeds-beside-unchecked-disk.md)
 - [A crash in a partial wipe leaked the bytes of its batch](bug-backup-overlap-leaks-batch.md)
@@ -283,7 +284,6 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Beside witnesses of an earlier release, a keyed delete replayed a failure](bug-keyed-delete-beside-an-earlier-release.md)
 - [A keyed delete that succeeded after 256 failures could apply again](bug-keyed-delete-beyond-its-sequence.md)
 - [A leader of an earlier release misses the later success of a keyed delete (open)](bug-keyed-delete-under-an-earlier-leader.md)
-- [Comparisons of views filled a slow uplink, so `status` and `ls` failed](bug-known-routes-fill-a-slow-uplink.md)
 - [Any error skipped the backup of labels, and labels that read as zeros were freed](bug-label-backup-skipped.md)
 - [A label far beyond the object file made the store refuse every batch](bug-label-beyond-the-object-file.md)
 - [The sender wiped although the receiver had not read its key back](bug-label-not-read-back.md)

@@ -1,4 +1,4 @@
-# Comparisons of views filled a slow uplink, so `status` and `ls` failed
+# Comparisons of views filled a slow uplink, so `status` and `ls` failed (partly open)
 
 - **Found by:** An independent tester of the operator's tools, on real processes. A variant of its script found the case of `ls`, which was a regression of [the comparison of routes](bug-restored-witnesses-answer.md).
 - **Symptom:** With 1,024 groups and 100 kbit/s up, `status` called 5 to 212 healthy groups failed, after up to 215 s. `ls` had listed a third of the documents after 400 s; the build `71a83a0` needed 40 s for all.
@@ -7,5 +7,7 @@
 - **Result:** `status` was healthy after 13 s, and sent 0.17 MB instead of 2 MB or more. `ls` finished in 70 s.
 - **Tried:** Scaling the delays of the poll by the measured latency. `ls` then took 112 s.
 - **Cost:** An isolated answer cannot use a running comparison of the smaller kind. A client learns of a newer route only in a comparison in which one of those two peers knows it.
-  While isolated answers arrive, as in the 30 s after the reboot of a witness, comparisons are as large as before.
-- **Test:** `TestOnlyAnIsolatedAnswerSendsTheKnownRoutesToEveryContact`.
+- **Still open:** While isolated answers arrive, as in the 30 s after a reboot, comparisons are as large as before. With 2 of 12 peers rebooted, `status` over that link was healthy after 43 s.
+  With all 12, the first run reported 1,024 groups without a majority, and the next was healthy.
+- **Tried for that:** The scaled delays, and those without any repetition of a large request. With each, the first run again reported 1,024 groups. An isolated answer is safe only once every informed contact has compared its route, so fewer bytes need another message.
+- **Test:** `TestOnlyAnIsolatedAnswerSendsTheKnownRoutesToEveryContact`, `TestKnownIssueComparisonForAnIsolatedAnswerFillsASlowUplink`.

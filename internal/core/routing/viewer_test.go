@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"custody/internal/core/reactor"
 	"custody/internal/core/timing"
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 // clientFixture is the clock and the network of a client that has just compared views.
@@ -19,7 +21,7 @@ type clientFixture struct {
 	now       reactor.Instant
 	wallTime  protocol.Timestamp
 
-	routeRequestCount int
+	routeRequestCount, routeByteCount int
 }
 
 func (f *clientFixture) GetMonotonicTime() reactor.Instant { return f.now }
@@ -29,6 +31,7 @@ func (f *clientFixture) Send(_ protocol.PeerID, envelope protocol.Envelope) {
 	f.lastSent = envelope
 	if request, isView := envelope.Body.Message.(*protocol.GetView); isView && len(request.KnownRoutes) > 0 {
 		f.routeRequestCount++
+		f.routeByteCount += len(testassert.RequireValue(request.MarshalMsg(nil)))
 	}
 }
 
@@ -170,4 +173,26 @@ func TestOnlyAnIsolatedAnswerSendsTheKnownRoutesToEveryContact(t *testing.T) {
 			t.Errorf("isAccepted is %t after %d requests with routes, expected true and %d", isAccepted, f.routeRequestCount, comparedPeerCount)
 		}
 	}
+}
+
+// The comparison is queued behind the calls of a sweep, so no reply arrives within their timeout.
+func TestKnownIssueComparisonForAnIsolatedAnswerFillsASlowUplink(t *testing.T) {
+	const groupCount, contactCount, uplinkRate, replyTimeout = 1024, 12, 100_000 / 8, 6 * time.Second
+	f := newClientFixture()
+	f.viewer.table = directory.NewTable(directory.Archive{GroupCount: groupCount})
+	for id := range protocol.PeerID(contactCount) {
+		f.viewer.ProfileContacts = append(f.viewer.ProfileContacts, Contact{ID: id + 1, Address: "contact:7100"})
+	}
+	for group := range protocol.GroupID(groupCount) {
+		f.viewer.recordUse(group)
+	}
+	f.viewer.awaitFreshView(f.viewer.getRequiredStart(0, true, f.now), func(error) {})
+	for ; f.now < replyTimeout; f.now += pollHedgeDelay {
+		f.reactor.Flush()
+	}
+	var violation error
+	if duration := time.Duration(f.routeByteCount) * time.Second / uplinkRate; duration > replyTimeout {
+		violation = fmt.Errorf("the requests of one comparison occupy the uplink for %s", duration)
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }
