@@ -86,8 +86,24 @@ func TestRcloneListsNoObjectAsAnEmptyDirectory(t *testing.T) {
 	gateway.storeObject(t, "/bucket/key", "")
 	gateway.repeatRequest(http.MethodGet, listingPath, "", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
 	gateway.listPage(t, listingPath)
+	const invocationID = "Amz-Sdk-Invocation-Id: listing"
+	gateway.listPage(t, listingPath, rcloneUserAgent, invocationID)
+	gateway.repeatRequest(http.MethodHead, "/bucket/key", "", rcloneUserAgent, "If-Match: other").expectResult(t, http.StatusPreconditionFailed, "")
+	gateway.repeatRequest(http.MethodGet, listingPath, "", rcloneUserAgent, invocationID).expectResult(t, http.StatusConflict, "OperationAborted")
 	gateway.storeObject(t, "/bucket/key/inner", "hello", rcloneUserAgent)
 	gateway.listPage(t, listingPath, rcloneUserAgent)
+}
+
+// With a final slash in its argument, rclone sends this listing without any fault.
+func TestKnownIssueOldRcloneFillsNoDirectoryWithTheNameOfADocument(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	gateway.storeObject(t, "/bucket/key", "")
+	var violation error
+	if status := gateway.repeatRequest(http.MethodGet, "/bucket?prefix=key%2F", "", rcloneUserAgent).status; status != http.StatusOK {
+		violation = fmt.Errorf("a healthy archive answers %d, expected 200", status)
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }
 
 // startGatewayAfterCancelledHead returns a gateway to which rclone has closed its connection during a HeadObject of "/bucket/key".

@@ -102,6 +102,17 @@ func TestKnownIssueCopyOverwritesADirectoryAfterAFailedLookup(t *testing.T) {
 	testassert.ExpectKnownIssue(t, violation)
 }
 
+func TestS3fsLookupOfADirectoryDownloadsNoSubtree(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true, UsesProxy: true}, "--timeout", "10s")
+	cluster.PutDocuments(testcluster.GenerateDocuments("bucket/scans/"+strings.Repeat("a", 900), 250, 1))
+	gateway.listPage(t, "/bucket?delimiter=%2F")
+	for _, peer := range cluster.GetWitnesses(0) {
+		cluster.LimitUplink(peer, 12_000) // One page of the subtree would outlast the timeout.
+	}
+	gateway.sendRequest(http.MethodHead, "/bucket/scans_$folder$", "", s3fsUserAgent).expectResult(t, http.StatusConflict, "")
+}
+
 func TestKnownIssueS3fsCannotOpenADirectoryWithTheNameOfAFile(t *testing.T) {
 	t.Parallel()
 	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1})

@@ -123,11 +123,16 @@ func (b *backend) checkEmptyDirectory(ctx context.Context, bucket, prefix string
 	if !isDirectory || key == "" {
 		return nil
 	}
+	// The gateway may have missed that failure. Unlike 1.60, rclone 1.73 stops after it, and sends invocation IDs. Its user agent may have no release.
+	if current := getCall(ctx); current.invocationID != "" && !b.failedListings.hasFailure(current.caller, joinName(bucket, key), false) {
+		return nil
+	}
 	_, err := b.client.StatRecord(ctx, joinName(bucket, key))
 	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) {
 		return nil
 	}
-	return cmp.Or(err, gofakes3.ErrorMessagef(errOperationAborted, "%q is an object, expected a directory: repeat the command, without a final slash", key))
+	return cmp.Or(err, gofakes3.ErrorMessagef(errOperationAborted,
+		"%q is an object, expected a directory: repeat the command if it names that object, or else upgrade rclone", key))
 }
 
 var resticLockPattern = regexp.MustCompile("(^|/)locks/[0-9a-f]{64}$")

@@ -48,7 +48,7 @@ const s3fsFolderSuffix = "_$folder$"
 // checkDirectoryAbsence returns an error unless no name has prefix. s3fs lists prefix next,
 // and returns the result of its last HeadObject if that listing is empty or fails.
 func (b *backend) checkDirectoryAbsence(ctx context.Context, prefix string) error {
-	for _, err := range b.client.List(ctx, client.ListOptions{Prefix: prefix, RecordsOnly: true}) {
+	for _, err := range b.client.ListDirectory(ctx, prefix) { // List would request pages of the whole subtree.
 		return cmp.Or(err, gofakes3.ErrorMessage(errOperationAborted, "the directory exists without a marker; list it"))
 	}
 	return nil
