@@ -262,6 +262,7 @@ Each change follows [a failure](further-simulator-seeds.md#recoveries) under a s
 | Test | Change | Reason |
 |---|---|---|
 | `TestKnownIssueFailingFastReceiversHideASlowOne` | Its unchanged case must pass, as `TestSlowReceiverIsChosenIfEveryFastOneRefusesItsStreams`. | [Fixed.](bug-failing-fast-receivers-hide-a-slow-one.md) A new known issue has stalled streams. |
+| `TestEvacuationChoosesASlowReceiverIfTheFastOnesStall` | **Weaker:** it is now `TestKnownIssueStallingFastReceiversBlockAnEvacuation`. | That part of the fix slowed an evacuation after ordinary outages, and was undone. |
 | `TestKnownIssueRemovedWitnessKeepsItsLogBesideTwoCutLinks` | Its case must pass under every seed, as `TestRemovedWitnessDeletesItsLogBesideTwoCutLinks`. | [Fixed.](bug-removed-witness-keeps-its-log.md) A new known issue has three cut links. |
 
 ## Changed with the last fixes of the operator's commands

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -323,18 +324,22 @@ func TestKnownIssueStallingFastReceiversHideASlowOne(t *testing.T) {
 	testassert.ExpectKnownIssue(t, findHiddenSlowReceiver(t, func(h *host, isActive bool) { h.dropsIncomingStreams = isActive }))
 }
 
-func TestEvacuationChoosesASlowReceiverIfTheFastOnesStall(t *testing.T) {
+func TestKnownIssueStallingFastReceiversBlockAnEvacuation(t *testing.T) {
 	t.Parallel()
+	var violation error
 	runPausedScript(t, spareShape, func(c *cluster) {
 		_, fast := c.limitFirstReceiver(1_000_000, 40_000)
 		for _, h := range fast {
 			h.dropsIncomingStreams = true
 		}
-		c.evacuateHolder(3 * time.Minute)
-		for _, h := range fast {
+		violation = cmp.Or(violation, catchFailure(func() { c.evacuateHolder(3 * time.Minute) }))
+		for _, h := range c.hosts {
 			h.dropsIncomingStreams = false
+			h.setState(protocol.PeerActive)
 		}
+		c.RunFor(2 * time.Minute)
 	})
+	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestHolderReturnsToARecoveredReceiverBesideAStallingOne(t *testing.T) {
@@ -359,15 +364,19 @@ func TestHolderReturnsToARecoveredReceiverBesideAStallingOne(t *testing.T) {
 
 func TestOutagesOfAHolderSendNoDocumentToASlowReceiver(t *testing.T) {
 	t.Parallel()
-	for _, refusingCount := range []int{0, 1} {
+	for _, test := range []struct {
+		refusingCount int
+		state         protocol.PeerState
+	}{{0, protocol.PeerActive}, {1, protocol.PeerActive}, {0, protocol.PeerDanger}} {
 		runPausedScript(t, spareShape, func(c *cluster) {
 			slow, fast := c.limitFirstReceiver(4_000_000, 25_000)
 			holder := c.getHolder(c.objects[0])
-			for _, h := range fast[:refusingCount] {
+			for _, h := range fast[:test.refusingCount] {
 				h.failsStreams = true
 			}
+			holder.setState(test.state)
 			c.setRotationPaused(false)
-			for range 2 * len(fast) {
+			for range 2*len(fast) + 1 {
 				c.waitForCondition(time.Minute, "a stream to a working receiver runs", func() bool {
 					return slices.ContainsFunc(c.hosts, func(h *host) bool { return !h.failsStreams && len(h.disk.incomingStreams) > 0 })
 				})
@@ -381,6 +390,7 @@ func TestOutagesOfAHolderSendNoDocumentToASlowReceiver(t *testing.T) {
 			}
 			c.waitForCondition(time.Minute, "the object has changed holder", func() bool { return c.getHolder(c.objects[0]) != holder })
 			c.assertTrue(c.getHolder(c.objects[0]) != slow, "the slow receiver holds the document")
+			holder.setState(protocol.PeerActive)
 			for _, h := range fast {
 				h.failsStreams = false
 			}

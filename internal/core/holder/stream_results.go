@@ -49,13 +49,12 @@ type failedReceiver struct {
 // recordStreamResult takes the end of a stream to receiver. cause is empty if err is nil.
 func (h *Holder) recordStreamResult(receiver protocol.PeerID, cause protocol.HandoffFailure, err error) {
 	s, now := &h.streamResults, h.reactor.GetNow()
-	isBroken := cause == protocol.FailureConnection || cause == protocol.FailureStalled || cause == protocol.FailureSlowReceiver
 	previous := h.getFailedReceiver(receiver)
 	others := slices.DeleteFunc(s.failedReceivers, func(failed failedReceiver) bool { return failed.id == receiver || failed.expiresAt <= now })
 	if s.failedReceivers = others; err != nil {
 		added := failedReceiver{id: receiver, expiresAt: now + max(h.scheduler.epoch, minDemotionPeriod)}
-		// An outage of this peer breaks streams too, so only an evacuation takes that for a fault of receiver.
-		if isReceiverFault(cause, err) || isBroken && h.table.IsEvacuating(h.reactor.Self) {
+		// An outage of this peer breaks streams too, so only a failure that receiver has named counts as its fault.
+		if isReceiverFault(cause, err) {
 			added.firstFaultAt, added.lastFaultAt = cmp.Or(previous.firstFaultAt, now), now
 		}
 		if protocol.GetCode(err) == protocol.CodeCorrupt {
@@ -71,6 +70,7 @@ func (h *Holder) recordStreamResult(receiver protocol.PeerID, cause protocol.Han
 		h.searchHistory.ForgetReceiver(receiver)
 	}
 	s.hasLastFailed = err != nil
+	isBroken := cause == protocol.FailureConnection || cause == protocol.FailureStalled || cause == protocol.FailureSlowReceiver
 	if !isBroken || h.reactor.GetLatency() > overloadLatency {
 		h.forgetBrokenStreams()
 		return
