@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -216,7 +217,9 @@ func TestEndedSalvageReplacesNoReceiver(t *testing.T) {
 	cluster, command, source, receiver := startBlockedSalvage(t)
 	cluster.RunCommand("revoke", source.ID.String(), "--force").ExpectExitCode(0)
 	receiver.Kill()
-	expectOutputText(t, command.WaitForOutput().ExpectExitCode(1).Stderr, "has ended the salvage")
+	if text := command.WaitForOutput().ExpectExitCode(1).Stderr; !strings.Contains(text, "has ended the salvage") || strings.Contains(text, "credentials") {
+		t.Errorf("the error is %q, expected the end of the salvage and no advice about credentials", text)
+	}
 	if actual := waitForSalvageReceiver(cluster, source.ID, receiver.ID); actual != 0 {
 		t.Errorf("the revoked peer may still contact %s", actual)
 	}

@@ -34,6 +34,12 @@ func TestPeerStartsOnAReadOnlyFileSystemAndHandsOff(t *testing.T) {
 	cluster.ExpectDocuments(documents)
 }
 
+func TestDoctorThroughAReadOnlyMountBelievesTheRunningPeer(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1})
+	waitForExitCode(t, cluster, 0, "doctor", "--data-dir", testdisk.MountReadOnlyView(t, cluster.GetPeers()[0].DataDirectory).Path)
+}
+
 func TestPeerWithoutAFreeInodeReportsItAndBecomesSafe(t *testing.T) {
 	t.Parallel()
 	disk := testdisk.MountExt4(t, 2*blobstore.DefaultReserveBytes)

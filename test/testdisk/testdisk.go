@@ -32,6 +32,11 @@ func MountBtrfs(t testing.TB, size int64) *Disk {
 	return mountDisk(t, "-o", "loop", image)
 }
 
+// MountReadOnlyView mounts directory at a second path, through which it cannot be written.
+func MountReadOnlyView(t testing.TB, directory string) *Disk {
+	return mountDisk(t, "-o", "bind,ro", directory)
+}
+
 func mountDisk(t testing.TB, arguments ...string) *Disk {
 	disk := &Disk{Path: t.TempDir(), t: t}
 	runOrSkip(t, "mount", append(arguments, disk.Path)...)

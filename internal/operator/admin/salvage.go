@@ -89,7 +89,7 @@ func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayRepl
 	applyNewestOrder := func() error {
 		order := readTable(a, func(table *directory.Table) directory.Salvage { return table.GetSalvage(result.ID) })
 		if order.Receiver == 0 {
-			return protocol.NewError(protocol.CodeDenied, "another command, such as 'custody revoke --force', has ended the salvage of peer %s: repeat this one to resume it", result.ID)
+			return fmt.Errorf("another command, such as 'custody revoke --force', has ended the salvage of peer %s: repeat this one to resume it", result.ID)
 		}
 		if serial = order.Serial; order.Receiver != result.Receiver {
 			formerReceivers = append(formerReceivers, result.Receiver)

@@ -240,7 +240,7 @@ func checkDisk(directory *datadir.Directory, report *control.Report, damagedLabe
 			withNextStep("test or replace the disk, then run 'custody doctor --clear-damage'")
 	case report != nil && (report.Status.Record.Fault == protocol.RefusalHungDisk || report.Status.Record.Fault == protocol.RefusalUnwritableDisk):
 		return newFaultCheck("disk", report.Status.Record.Fault)
-	case fsutil.IsOnReadOnlyFileSystem(directory.Path):
+	case report == nil && fsutil.IsOnReadOnlyFileSystem(directory.Path): // A running peer may have another mount.
 		return newFaultCheck("disk", protocol.RefusalUnwritableDisk)
 	case fsutil.LacksFreeInode(directory.Path):
 		return newCheck("disk", health.LevelFailed, "the file system has no free inode, so this peer cannot create a file").
