@@ -102,15 +102,43 @@ func TestKnownIssueCopyOverwritesADirectoryAfterAFailedLookup(t *testing.T) {
 	testassert.ExpectKnownIssue(t, violation)
 }
 
-func TestS3fsLookupOfADirectoryDownloadsNoSubtree(t *testing.T) {
+// s3fs 1.97 sends no HeadObject after this one, and returns its result if the listing that follows fails.
+func TestKnownIssueLaterS3fsTakesADirectoryForAbsent(t *testing.T) {
 	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1})
+	gateway.storeObject(t, "/bucket/scans/key", "hello")
+	var violation error
+	if status := gateway.repeatRequest(http.MethodHead, "/bucket/scans/", "", "User-Agent: s3fs/1.97").status; status == http.StatusNotFound {
+		violation = fmt.Errorf("the last lookup of a directory gets %d, expected another error", status)
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+// startGatewayWithSlowSubtree returns a gateway whose timeout is shorter than the download of the records below "bucket/scans/".
+func startGatewayWithSlowSubtree(t *testing.T) *s3Gateway {
+	t.Helper()
 	cluster, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true, UsesProxy: true}, "--timeout", "10s")
 	cluster.PutDocuments(testcluster.GenerateDocuments("bucket/scans/"+strings.Repeat("a", 900), 250, 1))
 	gateway.listPage(t, "/bucket?delimiter=%2F")
 	for _, peer := range cluster.GetWitnesses(0) {
-		cluster.LimitUplink(peer, 12_000) // One page of the subtree would outlast the timeout.
+		cluster.LimitUplink(peer, 12_000)
 	}
-	gateway.sendRequest(http.MethodHead, "/bucket/scans_$folder$", "", s3fsUserAgent).expectResult(t, http.StatusConflict, "")
+	return gateway
+}
+
+func TestS3fsLookupOfADirectoryDownloadsNoSubtree(t *testing.T) {
+	t.Parallel()
+	startGatewayWithSlowSubtree(t).sendRequest(http.MethodHead, "/bucket/scans_$folder$", "", s3fsUserAgent).expectResult(t, http.StatusConflict, "")
+}
+
+// s3fs checks its bucket with this request, and uses only the status.
+func TestKnownIssueS3fsMountGathersTheWholeBucket(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if status := startGatewayWithSlowSubtree(t).sendRequest(http.MethodGet, "/bucket/", "", s3fsUserAgent).status; status != http.StatusOK {
+		violation = fmt.Errorf("the check of the bucket gets %d, expected 200", status)
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestKnownIssueS3fsCannotOpenADirectoryWithTheNameOfAFile(t *testing.T) {
