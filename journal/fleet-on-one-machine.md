@@ -36,6 +36,9 @@ In run 2 a scan delayed the heal by about 5 s, and the range of the figure did n
 Run 3 repeated run 1 at c07c8ed, with seed 9268. It had no wrong answer, and answered every read of a running holder after the heal. Its 106 spare copies were gone after 22 s.
 The read-back had 45,972 answers and 1,102 unreachable holders, and the audit 20,906 stranded documents and no other finding.
 
+Run 4 repeated it at 96b3fbb, with seed 14530, at a load average of over 100. It had no wrong answer. Its 119 spare copies were gone after 50 s. The read-back had 46,560 answers and 889 unreachable holders, and the audit 15,972 stranded documents and no other finding.
+In the 40 s that began 4 s after the heal, only 89.5% of the reads of running holders were answered: 760 found no majority. The cause was not traced. The last 65 s had 99.995%.
+
 ## What this shows
 
 A split leaves spare copies, and each was wiped after the heal. That supports the explanation of the duplicates by links that stayed broken. With a complete import, no answer was "not found".

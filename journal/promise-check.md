@@ -467,3 +467,4 @@ so a hold now ends where the checker begins that command. The 21 s before the pa
 |---|---|---|---|---|---|---|
 | 748186771 | 0967cd9 | home, 70% outbound-only, 36 | 97,469 | 64 | 2, 0 | pass; longest hold 31.3 s |
 | 1 | 3f93a2c | small | 195,290 | 26 | 4, 0 | **[Two revoked peers did not become safe](bug-revoked-peer-waits-for-a-recovery.md)** |
+| 813679018 | 055d7aa | mixed, 24 | 94,402 | 43 | 5, 3 | pass; longest hold 44.9 s |

@@ -72,3 +72,17 @@ The method is that of [the present figures](../docs/performance.md#what-the-safe
 | `--objects 1000000 --epoch 4s` | Thousand handoffs/s, of 250 that are due | 250 | 213 (211–229) |
 | | Two-copy window p99, s | 0.41 (0.25–0.49) | 2.2 (1.0–2.4) |
 | | Bulk load, thousand objects/s | 76 (71–77) | 40 (25–41) |
+
+## The safety rules, before history IDs and the label checksum
+
+The method is the same. These ran on another day than the present figures, so the two builds cannot be compared directly.
+
+| `custody bench --peers 100 --warmup 6s --duration 10s --verify 0.01` | Figure | `71a83a0` | `289229f` |
+|---|---|---|---|
+| `--objects 340000 --epoch 5s`: all 68,000 handoffs/s | CPU µs per handoff | 139 (127–145) | 143 (126–144) |
+| | Read p99, ms | 8.3 (7.3–8.7) | 8.0 (6.1–8.0) |
+| | Two-copy window p99, ms | 23 (21–41) | 27 (20–29) |
+| | Bulk load, thousand objects/s | 91 (74–99) | 91 (88–99) |
+| `--objects 1000000 --epoch 4s` | Thousand handoffs/s, of 250 that are due | 250 | 203 (199–217) |
+| | Two-copy window p99, s | 0.30 (0.29–0.38) | 2.8 (1.9–2.8) |
+| | Bulk load, thousand objects/s | 71 (61–78) | 33 (20–39) |
