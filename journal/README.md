@@ -450,6 +450,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [An append through s3fs replaced a document whose group had no majority](bug-s3fs-append-replaces-document.md)
 - [s3fs took a directory for absent while a group had no majority](bug-s3fs-directory-is-absent.md)
 - [A name of both a document and a directory stalled `ls` through s3fs](bug-s3fs-listing-stalls.md)
+- [An s3fs mount loses appends while `ls -l` runs (open)](bug-s3fs-loses-appends.md)
 - [s3fs cannot mount a large bucket over a slow link (open)](bug-s3fs-mount-gathers-bucket.md)
 - [A read through s3fs joined two versions](bug-s3fs-read-joins-versions.md)
 - [A rename through s3fs omits a file whose lookup fails (open)](bug-s3fs-rename-omits-a-file.md)

@@ -102,6 +102,20 @@ func TestKnownIssueCopyOverwritesADirectoryAfterAFailedLookup(t *testing.T) {
 	testassert.ExpectKnownIssue(t, violation)
 }
 
+// These stores have the effect of two appends beside "ls -l". An edit of the last line sends the same ones.
+func TestKnownIssueS3fsAppendsOverItsLastLine(t *testing.T) {
+	t.Parallel()
+	_, gateway := startGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	gateway.storeObject(t, "/bucket/log", "1\n2\n", s3fsUserAgent)
+	gateway.repeatRequest(http.MethodHead, "/bucket/log", "", s3fsUserAgent).expectResult(t, http.StatusOK, "")
+	gateway.repeatRequest(http.MethodPut, "/bucket/log", "1\n3\n", s3fsUserAgent)
+	var violation error
+	if contents := gateway.repeatRequest(http.MethodGet, "/bucket/log", "").expectResult(t, http.StatusOK, "").body; !strings.Contains(contents, "2") {
+		violation = fmt.Errorf("the contents are %q, expected the acknowledged line 2", contents)
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
+
 // s3fs 1.97 sends no HeadObject after this one, and returns its result if the listing that follows fails.
 func TestKnownIssueLaterS3fsTakesADirectoryForAbsent(t *testing.T) {
 	t.Parallel()
