@@ -6,4 +6,4 @@
 - **Fix:** Every HeadObject without an answer counts. That alone still lost the document, so a call that its client has cancelled no longer uses the refusal up.
 - **Rejected:** Ignoring only a cancelled first attempt, which is the only one under `--low-level-retries 1`.
 - **Cost:** After Ctrl-C, another rclone on that machine is refused its next read or delete of each key that was being looked up, [for up to 30 s](bug-s3-lost-refusal-admits-delete.md). `TestKnownIssueInterruptedRcloneFailsOneReadOfAnother`.
-- **Test:** `TestHeadThatEndsAtTheTimeoutOfRcloneRefusesOneDelete`, `TestCancelledCallLeavesTheRefusalForItsRetry`.
+- **Test:** `TestHeadThatEndsAtTheTimeoutOfRcloneRefusesADeleteUntilALookup`, `TestCancelledCallLeavesTheRefusalForItsRetry`.

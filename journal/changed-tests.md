@@ -236,10 +236,13 @@ The checker now accepts exit code 4 with that code only if it has itself killed 
 
 ## Changed with the lost refusal and the relayed store
 
-| Test | Change | Reason |
+| Test | Change | Verdict of an independent reader |
 |---|---|---|
-| `TestStoreContinuesWhileTheRelayDrainsItsBuffer` | A quota, not danger, keeps the document off the dialable peers. The store must outlast its timeout. | Without its fix it fails in 8 of 8 runs, not 2 of 5. |
-| `TestRcloneNeitherDeletesNorReadsAfterAFailedHead`, `TestHeadThatEndsAtTheTimeoutOfRcloneRefusesOneDelete` | The call after a refusal succeeds only after a HeadObject. The first test also expects a second refusal without one. | They had required [a bug](bug-s3-lost-refusal-admits-delete.md). |
+| `TestStoreContinuesWhileTheRelayDrainsItsBuffer` | A quota, not danger, keeps the document off the dialable peers. The store must outlast its timeout. Without its fix it fails in 8 of 8 runs, not 2 of 5. | Stricter. |
+| `TestRcloneNeitherDeletesNorReadsAfterAFailedHead` | It expects a second refusal, and success only after a HeadObject. It had required [a bug](bug-s3-lost-refusal-admits-delete.md). | Stricter. |
+| `TestHeadThatEndsAtTheTimeoutOfRcloneRefusesADeleteUntilALookup` | The second delete follows a HeadObject. Its name ended in `RefusesOneDelete`. | Weaker by design: it no longer checks that only one delete is refused. |
+| `TestKnownIssueInterruptedRcloneFailsOneReadOfAnother` | The read must succeed after 31 s. | Stricter. |
+| `TestLatestLookupOfANameDecidesWhetherItMayBeOverwritten` | A refused lookup of `KEY_$folder$` by s3fs must set no guard. | Stricter. |
 
 ## Changed with the comparison of the survivors' history IDs
 

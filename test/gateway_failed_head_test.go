@@ -125,7 +125,7 @@ func startGatewayAfterCancelledHead(t *testing.T) *s3Gateway {
 	return gateway
 }
 
-func TestHeadThatEndsAtTheTimeoutOfRcloneRefusesOneDelete(t *testing.T) {
+func TestHeadThatEndsAtTheTimeoutOfRcloneRefusesADeleteUntilALookup(t *testing.T) {
 	t.Parallel()
 	gateway := startGatewayAfterCancelledHead(t)
 	gateway.repeatRequest(http.MethodDelete, "/bucket/key", "", rcloneUserAgent).expectResult(t, http.StatusConflict, "OperationAborted")
