@@ -492,7 +492,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`danger --wait` blamed a healthy group for a witness log that stayed](bug-stalled-witness-blames-its-group.md)
 - [Start pacing made a backlog late, and delayed danger](bug-start-pacing-misses-deadline.md)
 - [`status` advised waiting for a holder whose certificate had expired](bug-status-advises-waiting-for-an-expired-holder.md)
-- [`status` called a healthy archive failed over a slow downlink](bug-status-congests-a-slow-downlink.md)
+- [`status` called a healthy archive failed over a slow downlink (narrowed)](bug-status-congests-a-slow-downlink.md)
 - [`status` missed an overdue document that `audit` reported](bug-status-hides-overwritten-overdue.md)
 - [`status` said "healthy" beside a corrupt document that `stat` had seen](bug-status-omits-a-corrupt-copy.md)
 - [`status` omitted a copy that `audit` and `ls` called stranded](bug-status-omits-a-read-error.md)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -105,4 +106,26 @@ func TestSweepOnACongestedLinkDoesNotOverstateAnOutage(t *testing.T) {
 	if replyCount.Load() != targetCount-silentCount {
 		t.Errorf("%d targets replied, expected %d", replyCount.Load(), targetCount-silentCount)
 	}
+}
+
+// After a few prompt replies the link delivers nothing until every call has timed out, as if its connections were in retransmission backoff.
+func TestKnownIssueSweepMistakesAStalledLinkForAnOutage(t *testing.T) {
+	const targetCount, promptCount, replyTimeout = 1024, 35, 6 * time.Second
+	var callCount, replyCount atomic.Int64
+	synctest.Test(t, func(t *testing.T) {
+		resumesAt := time.Now().Add(2 * replyTimeout)
+		testassert.RequireValue(callTargets(t.Context(), make([]int, targetCount), groupConcurrency, replyTimeout, func(context.Context, int) (bool, error) {
+			if callCount.Add(1) > promptCount && time.Now().Before(resumesAt) {
+				time.Sleep(replyTimeout)
+				return false, nil
+			}
+			replyCount.Add(1)
+			return true, nil
+		}, func() {}))
+	})
+	var violation error
+	if count := targetCount - replyCount.Load(); count > 0 {
+		violation = fmt.Errorf("%d live targets count as unresponsive", count)
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }
