@@ -234,6 +234,8 @@ The checker now accepts exit code 4 with that code only if it has itself killed 
 | `TestEmptiedPeerIsSafeAfterItsRevocationAndARecovery` | Its body became `evacuateEmptiedRevokedPeer`, which a second test shares. | As strict: the same steps, flags, exit codes and timeout. |
 | `fillUnequalQuotas` | Stores may fill 73% of the storage, not 75%. | Stricter. Its five cases filled 66.3 to 71.8% under six seeds each, so the limit cannot be the nominal two thirds. |
 
+An independent tester judged the new checks of the mutations, the setting and the quotas stricter than those that they replace.
+
 ## Changed with the lost refusal and the relayed store
 
 | Test | Change | Verdict of an independent reader |
@@ -248,7 +250,7 @@ The checker now accepts exit code 4 with that code only if it has itself killed 
 
 | Test | Change | Reason |
 |---|---|---|
-| `TestMutationsAreCaught` | Three mutations that run without history IDs also run without their comparison in a merge. | That comparison detects the forks that the mutated rule misses. The rule remains for survivors of earlier releases. |
+| `TestMutationsAreCaught` | Three mutations that run without history IDs also run without their comparison in a merge. | That comparison detects the forks that the mutated rule misses. The rule remains for survivors of earlier releases. An independent tester judged it as strict. |
 
 ## Changed after further seeds of the recovery
 
@@ -259,6 +261,8 @@ Each change follows [a failure](further-simulator-seeds.md#recoveries) under a s
 | The oracle's `observeRecord` | **Weaker** in one case: with `--accept-stale`, the adoption of a store that no group has committed is final only once the group is open. | It already allowed that while a witness is awaited. A closed group serves nothing, and merges any ledger. Committed stores stay protected. |
 | `markHistory` | The history also starts with the value of an object whose holder `--accept-stale` has left unasked. | It took that object for absent. A "not found" for it now fails the run, and its true value passes. |
 | `runEqualVersionScenario` | It repeats a revocation that no running peer has. | The real command needs three confirmations. The assertions are unchanged. |
+
+An independent tester judged the first change weaker as described, and the other two sound.
 
 ## Changed with two narrowed stalls
 

@@ -468,3 +468,8 @@ so a hold now ends where the checker begins that command. The 21 s before the pa
 | 748186771 | 0967cd9 | home, 70% outbound-only, 36 | 97,469 | 64 | 2, 0 | pass; longest hold 31.3 s |
 | 1 | 3f93a2c | small | 195,290 | 26 | 4, 0 | **[Two revoked peers did not become safe](bug-revoked-peer-waits-for-a-recovery.md)** |
 | 813679018 | 055d7aa | mixed, 24 | 94,402 | 43 | 5, 3 | pass; longest hold 44.9 s |
+
+## Repeated runs of the small archive
+
+After the check of an [unconfirmed setting](changed-tests.md#a-setting-beside-killed-witnesses-of-group-0) was changed, `TestSmallArchiveKeepsItsPromises` passed 17 of 17 runs, on builds from 96b3fbb5 to 4846a111, at load averages of 29 to 290.
+At least one of them met that setting. In three separate trials, the checker accepted it beside three killed voters, and rejected it if one of those was only cut off.
