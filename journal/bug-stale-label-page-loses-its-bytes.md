@@ -32,7 +32,7 @@
   A healthy store cannot contradict it: `Close` writes none beside a running or failed write, `Open` durably removes it before the first write, and a write by an earlier release changes the time. It costs one small file at each stop, and one directory sync at the next start.
   The exception is a downgraded peer that loses power before its file system has saved the new time. It then needs `doctor --clear-damage` if a document or group is lost.
   An independent tester found that a repaired disk stayed damaged, because the first version of `copies/mismatch` expired with any write or copy. Its checksum now follows the writes, and a match ends the damage without being a proof.
-  A crash during such a write, or the wipe of a label that only the stale page had, still leaves it to `doctor --clear-damage`.
+  A crash during such a write, or the wipe of a label that only the stale page had, still leaves it to `doctor --clear-damage`: `TestKnownIssueKillDuringAWriteLeavesARepairedPageDamaged`. Each update is synced, after a power failure on real processes had lost one; no test in the repository covers that sync.
   Tests: `TestStaleLabelsAfterACloseAreDamageUntilTheyAreReadOrCleared`, `TestStaleLabelPageAfterACleanStopKeepsASpare`, `TestRecoveryWithoutALedgerWaitsForAStaleLabelPageAfterACleanStop`, `TestStaleChecksumAfterAClosePermitsNoOverwrite`, `TestHealthyStoreContradictsNoCloseRecord`.
 - **What remains:** A kill, a power failure, and a label file that was replaced, which has another time, like one that an earlier release wrote. The three known issues run those cases. A clean stop usually hands all copies off, so it is the rarer case.
   After a kill, the record of the running peer is no evidence: a disk that was unplugged loses that unsynced write, and the boot ID stays.

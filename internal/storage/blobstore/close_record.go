@@ -14,7 +14,7 @@ import (
 // A power failure or a kill also leaves labels that do not match checksumFileName, so that mismatch is no evidence of damage.
 // Close therefore writes closedFileName, with the checksum and the modification time of the label file. That record is valid
 // while the time is unchanged, which excludes a write by an earlier release. Open removes the file, or renames it to
-// mismatchFileName if the labels contradict it. Its checksum follows later writes without a sync, so a match
+// mismatchFileName if the labels contradict it. Its checksum follows later writes, but not atomically, so a match
 // only ends the damage, and is no proof. So do the release of the unlabelled bytes, and the volunteer's order.
 const (
 	closedFileName   = "closed"
@@ -89,7 +89,7 @@ func (s *Store) updateMismatchFile() {
 	s.mutex.RUnlock()
 	if file, err := os.OpenFile(filepath.Join(s.allocator.directory, mismatchFileName), os.O_WRONLY, 0); err == nil {
 		_, _ = file.Write(binary.LittleEndian.AppendUint64(nil, checksum))
-		_ = file.Close()
+		_, _ = fsutil.SyncData(file), file.Close()
 	}
 }
 

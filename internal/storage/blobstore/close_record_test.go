@@ -73,6 +73,22 @@ func TestStaleLabelsAfterACloseAreDamageUntilTheyAreReadOrCleared(t *testing.T) 
 	}
 }
 
+func TestKnownIssueKillDuringAWriteLeavesARepairedPageDamaged(t *testing.T) {
+	directory, labelFile := createStaleStore(t, 100, labelFileName)
+	store, _ := openTestStore(t, directory, Options{})
+	testassert.RequireNoError(t, testassert.RequireValue(writeBytes(store, createLabels(3, 100))).writeSlots(testStoredAt))
+	repaired := readFile(t, directory, labelFileName)
+	copy(repaired, labelFile)
+	testdisk.ReplaceContents(t, filepath.Join(directory, labelFileName), repaired)
+	restarted := openCopiedStore(t, directory)
+	requireEqual(t, "CopyCount", restarted.GetUsage().CopyCount, 3)
+	var violation error
+	if restarted.HasZeroedLabels() {
+		violation = errors.New("a store that has read every label counts as damaged")
+	}
+	testassert.ExpectKnownIssue(t, violation)
+}
+
 func TestStaleChecksumAfterAClosePermitsNoOverwrite(t *testing.T) {
 	const quotaBytes = 4 << 20
 	directory, _ := createStaleStore(t, quotaBytes/2, labelFileName, checksumFileName)
