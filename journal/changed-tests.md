@@ -262,14 +262,14 @@ Each change follows [a failure](further-simulator-seeds.md#recoveries) under a s
 | `markHistory` | The history also starts with the value of an object whose holder `--accept-stale` has left unasked. | It took that object for absent. A "not found" for it now fails the run, and its true value passes. |
 | `runEqualVersionScenario` | It repeats a revocation that no running peer has. | The real command needs three confirmations. The assertions are unchanged. |
 
-An independent tester judged the first change weaker as described, and the other two sound.
+An independent tester judged the first change weaker as described, and the other two sound. A second agreed, and had `markHistory` assert that the added value is that of the protected version.
 
 ## Changed with two narrowed stalls
 
 | Test | Change | Reason |
 |---|---|---|
 | `TestKnownIssueFailingFastReceiversHideASlowOne` | Its unchanged case must pass, as `TestSlowReceiverIsChosenIfEveryFastOneRefusesItsStreams`. | [Fixed.](bug-failing-fast-receivers-hide-a-slow-one.md) A new known issue has stalled streams. |
-| `TestEvacuationChoosesASlowReceiverIfTheFastOnesStall` | **Weaker:** it is now `TestKnownIssueStallingFastReceiversBlockAnEvacuation`. | That part of the fix slowed an evacuation after ordinary outages, and was undone. |
+| `TestEvacuationChoosesASlowReceiverIfTheFastOnesStall` | **Weaker:** it is now `TestKnownIssueStallingFastReceiversBlockAnEvacuation`. | That part of the fix slowed an evacuation after ordinary outages, and was undone. An independent tester found that it accepted any failure; it now accepts only the remaining copy. |
 | `TestKnownIssueRemovedWitnessKeepsItsLogBesideTwoCutLinks` | Its case must pass under every seed, as `TestRemovedWitnessDeletesItsLogBesideTwoCutLinks`. | [Fixed.](bug-removed-witness-keeps-its-log.md) A new known issue has three cut links. |
 
 ## Changed with the last fixes of the operator's commands

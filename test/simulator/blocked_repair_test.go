@@ -1,7 +1,7 @@
 package simulator
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -322,9 +322,9 @@ func findRetainedLog(t *testing.T, followerCount int) (violation error) {
 		leader, followers := c.getRoles()
 		c.cutLinksOf(followers[0], append([]*host{leader}, followers[1:1+followerCount]...)...)
 		followers[0].setState(protocol.PeerDanger)
-		violation = cmp.Or(violation, catchFailure(func() {
-			c.waitForCondition(90*time.Second, "the witness in danger is empty", followers[0].node.IsEmpty)
-		}))
+		if !c.RunUntil(90*time.Second, followers[0].node.IsEmpty) {
+			violation = errors.New("the witness in danger is not empty after 90 s")
+		}
 		c.assertTrue(!c.isWitness(followers[0], 0), "the group has not removed the witness in danger")
 		followers[0].setState(protocol.PeerActive)
 	})

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -332,7 +331,11 @@ func TestKnownIssueStallingFastReceiversBlockAnEvacuation(t *testing.T) {
 		for _, h := range fast {
 			h.dropsIncomingStreams = true
 		}
-		violation = cmp.Or(violation, catchFailure(func() { c.evacuateHolder(3 * time.Minute) }))
+		holder := c.getHolder(c.objects[0])
+		holder.setState(protocol.PeerDanger)
+		if !c.RunUntil(3*time.Minute, func() bool { return len(holder.disk.copies) == 0 }) {
+			violation = errors.New("the holder in danger still has its copy after 3 minutes")
+		}
 		for _, h := range c.hosts {
 			h.dropsIncomingStreams = false
 			h.setState(protocol.PeerActive)

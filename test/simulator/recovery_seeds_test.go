@@ -226,6 +226,7 @@ func (s *recoveryScenario) markHistory() (restartHistory func()) {
 			continue
 		}
 		label := object.record.Label
+		s.assertTrue(object.exists || label.Version == object.newest.ref.Version, "the last record has copy %+v, expected the version of %+v", label.GetRef(), object.newest.ref)
 		for _, cl := range s.clients {
 			// The history names a version by its value, but a recovery may adopt another attempt of the same store.
 			if seen := cl.lastSeen[label.Object]; seen.value == getValue(label.Digest) {
