@@ -278,3 +278,7 @@ An independent tester judged the first change weaker as described, and the other
 |---|---|---|
 | `TestKnownIssuePeersDialAnyAnnouncedAddress` | **After a failure.** The other program listens on the peer's own host, and the test sends the peer the request of `doctor`. It requires the same connection. | A peer on loopback runs no dial-back, and an idle archive need not dial it: in one run nobody did for 2 minutes. |
 | `TestKnownIssueSweepOnACongestedLinkOverstatesAnOutage` | Its unchanged case must pass, as `TestSweepOnACongestedLinkDoesNotOverstateAnOutage`. | It is fixed. |
+
+## Known issues that accepted any failure
+
+Eight places in the simulator's known issues took any violation or panic for their expected failure, after a tester had found that in a ninth. `catchViolation` now requires the text of that issue, and any other failure fails the test. That is stricter, and all still pass.

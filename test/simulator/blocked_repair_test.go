@@ -200,7 +200,7 @@ func TestLeaderThatReachesOnlyItsFollowersBlocksNothing(t *testing.T) {
 func (c *cluster) evacuateBesideWitnesses(excludeReceiver func(*host)) error {
 	holder, receiver := c.getHolder(c.objects[0]), c.listReceivers()[0]
 	excludeReceiver(receiver)
-	err := catchFailure(func() { c.evacuateHolder(90 * time.Second) })
+	err := catchViolation("expected that the holder in danger has no copy", func() { c.evacuateHolder(90 * time.Second) })
 	c.RunFor(time.Minute)
 	voterCount := c.oracle.groups[0].route.CountVoters()
 	c.assertTrue(voterCount >= c.witnessCount-1, "the group has %d voters, expected at least %d", voterCount, c.witnessCount-1)
@@ -223,7 +223,7 @@ func TestGroupReleasesAWitnessAsTheOnlyReceiverOfAnEvacuation(t *testing.T) {
 
 // waitForEmptyHolder returns an error if holder still has a copy after 90 s.
 func (c *cluster) waitForEmptyHolder(holder *host) error {
-	return catchFailure(func() {
+	return catchViolation("expected that the holder has no copy", func() {
 		c.waitForCondition(90*time.Second, "the holder has no copy", func() bool { return len(holder.disk.copies) == 0 })
 	})
 }

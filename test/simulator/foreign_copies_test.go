@@ -251,7 +251,7 @@ func TestKnownIssueRestoreDuringAHandoffWipesItsCopy(t *testing.T) {
 		sender.destroyHost() // It would report its copy as missing, which makes the other one a spare.
 		stored := c.listOracleRecords()
 		c.restoreAfterPowerFailure(backups, 0)
-		violation = cmp.Or(violation, catchFailure(func() { c.assertCopiesExist(stored) }))
+		violation = cmp.Or(violation, catchViolation("has no copy", func() { c.assertCopiesExist(stored) }))
 	})
 	testassert.ExpectKnownIssue(t, violation)
 }

@@ -334,7 +334,7 @@ func findLateRotation(t *testing.T, size shape, injectFault func(*cluster)) (vio
 	t.Helper()
 	runScript(t, size, func(c *cluster) {
 		injectFault(c)
-		violation = cmp.Or(violation, catchFailure(c.waitForRotation))
+		violation = cmp.Or(violation, catchViolation(": P5: ", c.waitForRotation))
 	})
 	return violation
 }

@@ -47,7 +47,7 @@ func TestKnownIssueLargeEntriesDeposeALeaderOnASlowUplink(t *testing.T) {
 			})
 		}
 		c.RunFor(time.Minute)
-		violation = cmp.Or(violation, catchFailure(checkTerm))
+		violation = cmp.Or(violation, catchViolation("is deposed", checkTerm))
 	})
 	testassert.ExpectKnownIssue(t, violation)
 }

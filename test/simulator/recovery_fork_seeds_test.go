@@ -134,7 +134,7 @@ func TestKnownIssueResumedWitnessesReplaceTheOnlyIntactOne(t *testing.T) {
 	var violation error
 	runScript(t, size, func(c *cluster) {
 		stored := runDivergedHistories(c, true, c.clearLabelHistories)
-		violation = cmp.Or(violation, catchFailure(func() { c.assertCopiesExist(stored) }))
+		violation = cmp.Or(violation, catchViolation("has no copy", func() { c.assertCopiesExist(stored) }))
 	})
 	testassert.ExpectKnownIssue(t, violation)
 }

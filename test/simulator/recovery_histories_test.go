@@ -164,7 +164,7 @@ func TestKnownIssueSurvivorWithUnknownHistoryKeepsAnUnlistedObsoleteCopy(t *test
 	t.Parallel()
 	var violation error
 	runScript(t, restoreShape, func(c *cluster) {
-		violation = cmp.Or(violation, catchFailure(func() { c.recoverDeleteWithUnknownHistory(false, true) })) // The oracle reports P3.
+		violation = cmp.Or(violation, catchViolation("is kept, although", func() { c.recoverDeleteWithUnknownHistory(false, true) }))
 	})
 	testassert.ExpectKnownIssue(t, violation)
 }
@@ -208,7 +208,7 @@ func TestKnownIssueRestoredLeaderOfAnEarlierReleaseWipesAForeignCopy(t *testing.
 				answerChecksFromLedger(backup.host)
 			}
 		})
-		violation = cmp.Or(violation, catchFailure(func() { c.assertCopiesExist(stored) }))
+		violation = cmp.Or(violation, catchViolation("has no copy", func() { c.assertCopiesExist(stored) }))
 	})
 	testassert.ExpectKnownIssue(t, violation)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -225,4 +226,13 @@ func (h *host) restartOnImage(image diskImage) {
 	h.cutPower()
 	h.disk.restoreImage(image)
 	h.startPeer()
+}
+
+// catchViolation returns the violation that ended run if its message contains expectedText, or nil if run returned. Any other failure ends the scenario.
+func catchViolation(expectedText string, run func()) error {
+	err := catchFailure(run)
+	if err != nil && (!strings.Contains(err.Error(), expectedText) || strings.HasPrefix(err.Error(), "panic")) {
+		panic(violation{fmt.Errorf("%w, expected no failure but %q", err, expectedText)})
+	}
+	return err
 }
