@@ -148,7 +148,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [An alerted peer lost its alert by moving into a cleared domain](bug-cleared-domain-ends-a-newcomers-alert.md)
 - [`doctor` called a read-only disk "ok", and advised a restart](bug-doctor-calls-a-read-only-disk-ok.md)
 - [An intact peer that had emptied its label file blocked a recovery](bug-emptied-label-file-counts-as-lost.md)
-- [Comparisons of views filled a slow uplink, so `status` and `ls` failed (partly open)](bug-known-routes-fill-a-slow-uplink.md)
+- [Comparisons of views fill a slow uplink, so `status` and `ls` failed (partly open)](bug-known-routes-fill-a-slow-uplink.md)
 - [A power failure directly after "safe" brought encrypted bytes back](bug-power-failure-undoes-safe.md)
 - [`audit` succeeded beside a disk that it had not checked](bug-audit-succeeds-beside-unchecked-disk.md)
 - [A crash in a partial wipe leaked the bytes of its batch](bug-backup-overlap-leaks-batch.md)

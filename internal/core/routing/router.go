@@ -243,7 +243,8 @@ func (c *groupCall) askPeer(target protocol.PeerID, isProxy bool) {
 // callWitness sends one request. A client gets the response only once a comparison of views can show its generation.
 func (r *Router) callWitness(target protocol.PeerID, request protocol.GroupRequest, requestedAt reactor.Instant, done func(*protocol.GroupResponse, error)) {
 	request.KnownRoute = r.table.GetRoute(request.Group).Position
-	if r.viewer != nil {
+	// A sweep would add every group to each GetView. Only an isolated answer to it is compared with those routes, and that one waits for them.
+	if _, isSweep := request.Body.Message.(*protocol.GetGroupStatus); r.viewer != nil && (!isSweep || !r.viewer.IsAdministrator) {
 		r.viewer.recordUse(request.Group)
 	}
 	wasRevoked, finishMeasurement := r.table.IsRevoked(r.reactor.Self), func(bool) {}

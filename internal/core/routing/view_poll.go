@@ -40,8 +40,6 @@ type viewPoll struct {
 	request *protocol.GetView
 	// requiredCount is the number of connected peers whose views suffice. If it is zero, any one view suffices.
 	requiredCount int
-	// routeRequestCount is the number of further requests that include request.KnownRoutes.
-	routeRequestCount int
 	// done gets the views of the peers that no view shows as retired, in the order of arrival. It is nil afterwards.
 	done func([]peerView, error)
 
@@ -123,9 +121,6 @@ func (p *viewPoll) askAllCandidates() {
 func (p *viewPoll) sendRequest(candidate Contact) {
 	request := *p.request
 	request.OmitsContacts = len(p.views) >= comparedPeerCount
-	if p.routeRequestCount--; p.routeRequestCount < 0 {
-		request.KnownRoutes = nil
-	}
 	reactor.Call(p.viewer.reactor, candidate.ID, &request, viewTimeout, func(view *protocol.View, err error) {
 		if p.done != nil && slices.Contains(p.asking, candidate) {
 			p.handleReply(peerView{candidate, view}, err)

@@ -18,8 +18,6 @@ const (
 	requiredViewCount = 3
 	// proxyCount contacts get a Locate without a route, so that one of them is probably alive and connected to the group.
 	proxyCount = 3
-	// routeCheckCount peers get GetView.KnownRoutes in a comparison that vouches for no isolated answer. With 1,024 groups, those have 6 KB.
-	routeCheckCount = 2
 
 	comparisonInterval = 10 * time.Second
 	// minComparisonInterval limits the rate of the comparisons that failures cause.
@@ -84,11 +82,6 @@ type viewer struct {
 	// waiters wait for a comparison that has not started, and runningWaiters for the running one.
 	waiters, runningWaiters []func(error)
 
-	// needsAllRoutes makes the next comparison send GetView.KnownRoutes to every peer. Each one that started from allRoutesSince on has done so.
-	// It stays set for a comparisonInterval after isolatedAt, the last isolated answer, so that the retry of that request can use such a comparison.
-	needsAllRoutes             bool
-	allRoutesSince, isolatedAt reactor.Instant
-
 	isFetching   bool
 	routeWaiters []routeWaiter
 }
@@ -142,10 +135,13 @@ func (v *viewer) compareSoon(done func(error)) {
 // Isolated witnesses may have been replaced a moment ago, so their answer needs one that started after the request, and covers their group.
 // A client without a recent confirmation takes every witness for isolated, because a lease can outlast a pause that stopped its clocks.
 func (v *viewer) getRequiredStart(group protocol.GroupID, isIsolated bool, requestedAt reactor.Instant) reactor.Instant {
-	if isIsolated {
-		v.needsAllRoutes, v.isolatedAt, requestedAt = true, v.reactor.GetNow(), max(requestedAt, v.allRoutesSince)
+	if groupCount := v.table.GetArchive().GroupCount; isIsolated && v.IsAdministrator && len(v.usedGroups) < groupCount {
+		// One comparison then serves a whole sweep.
+		for id := range groupCount {
+			v.recordUse(protocol.GroupID(id))
+		}
 	}
-	if isIsolated && !v.IsAdministrator {
+	if isIsolated {
 		requestedAt = max(requestedAt, v.recordUse(group).addedAt+time.Nanosecond)
 	}
 	if isIsolated || v.getAge(v.connectedAt, v.connectedAtWallTime) >= timing.MaxViewAge {
@@ -195,11 +191,6 @@ func (v *viewer) compareViews() {
 	}
 	for _, group := range slices.Sorted(maps.Keys(v.usedGroups)) {
 		poll.request.KnownRoutes = append(poll.request.KnownRoutes, protocol.GroupPosition{Group: group, Position: v.getRoutePosition(group)})
-	}
-	if v.needsAllRoutes {
-		poll.routeRequestCount, v.needsAllRoutes = math.MaxInt, v.startedAt-v.isolatedAt < comparisonInterval
-	} else if v.allRoutesSince = v.startedAt + time.Nanosecond; !v.IsAdministrator { // An administrator pulls every route.
-		poll.routeRequestCount = routeCheckCount
 	}
 	poll.done = func(views []peerView, err error) {
 		if err == nil && v.IsAdministrator {

@@ -149,34 +149,41 @@ func TestLocationFromAnOlderRouteThanTheClientsIsRefused(t *testing.T) {
 	}
 }
 
-func TestOnlyAnIsolatedAnswerSendsTheKnownRoutesToEveryContact(t *testing.T) {
-	for isAdministrator, expectedCount := range map[bool]int{false: routeCheckCount, true: 0} {
-		f, isAccepted := newClientFixture(), false
+func TestComparisonSendsTheKnownRoutesToEveryContact(t *testing.T) {
+	for _, isAdministrator := range []bool{false, true} {
+		f := newClientFixture()
 		f.viewer.IsAdministrator = isAdministrator
 		for id := range protocol.PeerID(comparedPeerCount) {
 			f.viewer.ProfileContacts = append(f.viewer.ProfileContacts, Contact{ID: id + 1, Address: "contact:7100"})
 		}
-		f.viewer.recordUse(0)
-		f.now += time.Second
-		f.viewer.compareViews()
-		if f.routeRequestCount != expectedCount {
-			t.Errorf("with isAdministrator %t, %d requests have routes, expected %d", isAdministrator, f.routeRequestCount, expectedCount)
-		}
-		// The running comparison started after the request of this answer.
-		f.now, f.routeRequestCount = f.now+time.Second, 0
-		f.viewer.awaitFreshView(f.viewer.getRequiredStart(0, true, time.Millisecond), func(error) { isAccepted = true })
-		if f.viewer.finishComparison(nil); isAccepted {
-			t.Fatal("a comparison that sent the routes to only some contacts has vouched for an isolated answer")
-		}
-		f.viewer.compareViews()
-		if f.viewer.finishComparison(nil); !isAccepted || f.routeRequestCount != comparedPeerCount {
-			t.Errorf("isAccepted is %t after %d requests with routes, expected true and %d", isAccepted, f.routeRequestCount, comparedPeerCount)
+		testassert.RequireNoError(t, f.exchangeRequest(1, &protocol.GroupResponse{}))
+		if f.viewer.compareViews(); f.routeRequestCount != comparedPeerCount {
+			t.Errorf("with isAdministrator %t, %d requests have routes, expected %d", isAdministrator, f.routeRequestCount, comparedPeerCount)
 		}
 	}
 }
 
-// The comparison is queued behind the calls of a sweep, so no reply arrives within their timeout.
-func TestKnownIssueComparisonForAnIsolatedAnswerFillsASlowUplink(t *testing.T) {
+func TestSweepAddsRoutesToAComparisonOnlyAfterAnIsolatedAnswer(t *testing.T) {
+	f, isAccepted := newClientFixture(), false
+	f.viewer.IsAdministrator, f.viewer.ProfileContacts = true, []Contact{{ID: 7, Address: "contact:7100"}}
+	f.callWitness(1, protocol.GroupRequest{Timeout: time.Hour, Body: protocol.Operation{Message: &protocol.GetGroupStatus{}}}, f.now, func(*protocol.GroupResponse, error) {})
+	f.now += time.Second
+	if f.viewer.compareViews(); f.routeRequestCount != 0 {
+		t.Errorf("%d requests have routes, expected 0", f.routeRequestCount)
+	}
+	f.now += time.Second
+	f.viewer.awaitFreshView(f.viewer.getRequiredStart(0, true, 0), func(error) { isAccepted = true })
+	if f.viewer.finishComparison(nil); isAccepted {
+		t.Fatal("a comparison without routes has vouched for an isolated answer")
+	}
+	f.viewer.compareViews()
+	if f.viewer.finishComparison(nil); !isAccepted || f.routeRequestCount != 1 {
+		t.Errorf("isAccepted is %t after %d requests with routes, expected true and 1", isAccepted, f.routeRequestCount)
+	}
+}
+
+// The comparison is queued behind the calls of a listing or a sweep, so no reply arrives within their timeout.
+func TestKnownIssueComparisonOfManyRoutesFillsASlowUplink(t *testing.T) {
 	const groupCount, contactCount, uplinkRate, replyTimeout = 1024, 12, 100_000 / 8, 6 * time.Second
 	f := newClientFixture()
 	f.viewer.table = directory.NewTable(directory.Archive{GroupCount: groupCount})
