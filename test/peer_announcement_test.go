@@ -17,7 +17,6 @@ import (
 	"custody/internal/core/directory"
 	"custody/internal/network/session"
 	"custody/internal/operator/admin"
-	"custody/internal/peer/control"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
 	"custody/test/testassert"
@@ -287,18 +286,17 @@ func TestLeaveRemovesTheDomainsThatAlertsName(t *testing.T) {
 func TestKnownIssuePeersDialAnyAnnouncedAddress(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1, Weight: 6})
+	// An idle archive need not dial a new peer. The only other peer that is no witness stops, so the holder must hand off to the new one.
+	storeGeneratedDocuments(cluster, 1)
+	cluster.StopPeer(listNonWitnesses(cluster)[0])
 	peer := testassert.RequireValue(cluster.InvitePeer())
-	listener := testassert.RequireValue(net.ListenTCP("tcp", &net.TCPAddr{IP: peer.Host.Listen.Addr().AsSlice()}))
+	listener := testassert.RequireValue(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer listener.Close()
 	opened := testassert.RequireValue(datadir.Open(peer.DataDirectory))
 	config := testassert.RequireValue(opened.ReadConfig())
 	config.Advertise = listener.Addr().String()
 	testassert.RequireNoError(t, opened.WriteConfig(config))
 	cluster.StartPeer(peer)
-	// An idle archive may have no reason to dial a peer on loopback. This is the request of doctor, which makes others dial the announced port.
-	defer cluster.RepeatInBackground(1, time.Second, func(ctx context.Context, _ int) {
-		_, _ = control.GetReport(ctx, peer.DataDirectory, control.Request{CheckReachability: true})
-	})()
 	testassert.RequireNoError(t, listener.SetDeadline(time.Now().Add(testcluster.Timeout)))
 	var violation error
 	if connection, err := listener.Accept(); err == nil {
