@@ -262,6 +262,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [`import` stored a file that was being saved](bug-import-torn-file.md)
 - [An incomplete listing hid permanent failures](bug-incomplete-listing-hides-exit-code.md)
 - [A client that knew the newer route believed a restored leader](bug-informed-client-believes-restored-leader.md)
+- [A client that knew of a newer route wrote to restored witnesses](bug-informed-client-writes-to-restored-witnesses.md)
 - [Intact documents stayed reported as lost](bug-intact-copy-stays-marked.md)
 - [An interrupted `get` reported its holder as unreachable](bug-interrupted-get-blames-holder.md)
 - [An empty peer that was killed in a transfer never became safe](bug-interrupted-receive-is-never-safe.md)

@@ -441,7 +441,7 @@ func (r *Router) recordResponse(request *protocol.GroupRequest, response *protoc
 		return err
 	}
 	// The response to a revoked peer has no route.
-	if response.IsIsolated && response.Route.Position != 0 {
+	if (response.IsIsolated || r.viewer != nil && r.viewer.lacksNewestRoute(group)) && response.Route.Position != 0 {
 		if err := r.checkRoute(group, min(response.Route.Position, response.Applied), response.Applied.GetGeneration()); err != nil {
 			return err
 		}

@@ -266,6 +266,12 @@ func (v *viewer) getRoutePosition(group protocol.GroupID) protocol.Position {
 	return max(v.table.GetRoute(group).Position, v.recordUse(group).routePosition)
 }
 
+// lacksNewestRoute reports whether a view has shown a later route of group than the table has.
+func (v *viewer) lacksNewestRoute(group protocol.GroupID) bool {
+	used := v.usedGroups[group]
+	return used != nil && used.routePosition > v.table.GetRoute(group).Position
+}
+
 // requestRoute runs done after an attempt to obtain the newest route of a group, and the addresses of its members.
 func (v *viewer) requestRoute(group protocol.GroupID, done func()) {
 	if v.IsAdministrator {

@@ -125,6 +125,18 @@ func TestIsolatedLocationFromAnOutdatedRouteIsRefused(t *testing.T) {
 	}
 }
 
+func TestResponseFromARouteThatAViewShowsAsOutdatedIsRefused(t *testing.T) {
+	f := newClientFixture()
+	f.viewer.recordUse(0)
+	f.viewer.mergeView(peerView{Contact{ID: 7}, &protocol.View{NewerRoutes: []protocol.GroupPosition{{Position: 20}}}})
+	for _, position := range []protocol.Position{1, 20} {
+		response := &protocol.GroupResponse{Route: protocol.Route{Position: position, Members: []protocol.Member{{Peer: 1, Replica: 1}}}, Applied: 30}
+		if err := f.exchangeRequest(1, response); (err == nil) != (position == 20) {
+			t.Errorf("the route at %d has the error %v, expected only that at 20 to be accepted", position, err)
+		}
+	}
+}
+
 func TestIsolatedOutcomeWaitsForAComparison(t *testing.T) {
 	for _, isIsolated := range []bool{false, true} {
 		f, isAccepted := newClientFixture(), false
