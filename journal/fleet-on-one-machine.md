@@ -39,6 +39,9 @@ The read-back had 45,972 answers and 1,102 unreachable holders, and the audit 20
 Run 4 repeated it at 96b3fbb, with seed 14530, at a load average of over 100. It had no wrong answer. Its 119 spare copies were gone after 50 s. The read-back had 46,560 answers and 889 unreachable holders, and the audit 15,972 stranded documents and no other finding.
 In the 40 s that began 4 s after the heal, only 89.5% of the reads of running holders were answered: 760 found no majority. The cause was not traced. The last 65 s had 99.995%.
 
+Run 5 repeated it at 6b5d652, with seed 11369, under less load. It had no wrong answer, and answered 99.6% of those reads in the 45 s after the heal. Its 143 spare copies were gone after 37 s.
+The read-back had 45,591 answers and 1,103 unreachable holders, and the audit 21,223 stranded documents and no other finding.
+
 ## What this shows
 
 A split leaves spare copies, and each was wiped after the heal. That supports the explanation of the duplicates by links that stayed broken. With a complete import, no answer was "not found".
