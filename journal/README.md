@@ -369,6 +369,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A relay test failed when its process was paused](bug-relay-test-race.md)
 - [A store through a relay was cancelled while its bytes were moving](bug-relayed-store-is-cancelled-during-progress.md)
 - [Two live voters of three elected nobody after a removal](bug-removal-known-to-one-follower.md)
+- [Open: a release beside a silent witness leaves a bare majority](bug-release-leaves-a-bare-majority.md)
 - [Narrowed: a removed witness kept its log beside two broken links](bug-removed-witness-keeps-its-log.md)
 - [`renew` exited with 0 without renewing a long-absent holder](bug-renew-omits-expired-peer.md)
 - [`renew` with a slow clock replaced a valid profile by an expired one](bug-renew-shortens-certificates.md)

@@ -473,3 +473,9 @@ so a hold now ends where the checker begins that command. The 21 s before the pa
 
 After the check of an [unconfirmed setting](changed-tests.md#a-setting-beside-killed-witnesses-of-group-0) was changed, `TestSmallArchiveKeepsItsPromises` passed 17 of 17 runs, on builds from 96b3fbb5 to 4846a111, at load averages of 29 to 290.
 At least one of them met that setting. In three separate trials, the checker accepted it beside three killed voters, and rejected it if one of those was only cut off.
+
+## A group that had shrunk
+
+| Seed | Product | Links, peers | Result |
+|---|---|---|---|
+| 9023518 | 1cdabb75 | home, 70% outbound-only, 36, with 12 clients | **The run timed out, so no check ran.** [A group released a witness between the losses of two logs](bug-release-leaves-a-bare-majority.md), and had no majority. |
