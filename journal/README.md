@@ -501,6 +501,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A stopping peer gave up after one failed search for a receiver](bug-stop-ends-after-one-search.md)
 - [Beside many small quotas, a stopping peer kept most of its documents](bug-stop-strands-beside-small-quotas.md)
 - [Batches without a receiver starved the others](bug-stuck-batches-take-every-slot.md)
+- [A suspended client believes restored witnesses (open)](bug-suspended-client-believes-restored-witnesses.md)
 - [A suspended `import` reported that healthy groups had no majority](bug-suspended-import-blames-majority.md)
 - [A suspended `put` reported that a healthy group had no majority](bug-suspended-put-blames-majority.md)
 - [`revoke` called an administrator "cut off" that kept its access](bug-suspension-ignored-by-earlier-releases.md)

@@ -56,7 +56,14 @@ func (c *cluster) restoreWitnessesOfMovedGroup() (idle *client) {
 	c.setRotationPaused(true)
 	c.assertResult(c.readFirstObject(), resultNotFound)
 	c.RunFor(time.Minute)
-	backups, idle := c.backUpWitnesses(), c.clients[0]
+	idle = c.clients[0]
+	c.moveGroupAndRestoreWitnesses()
+	return idle
+}
+
+// moveGroupAndRestoreWitnesses is restoreWitnessesOfMovedGroup from the backup on. It replaces the first client.
+func (c *cluster) moveGroupAndRestoreWitnesses() {
+	backups := c.backUpWitnesses()
 	for _, backup := range backups {
 		backup.host.setState(protocol.PeerDanger)
 		c.waitForCondition(time.Minute, "the former witness is empty", backup.host.node.IsEmpty)
@@ -74,7 +81,6 @@ func (c *cluster) restoreWitnessesOfMovedGroup() (idle *client) {
 	}
 	c.waitForCondition(20*time.Second, "a restored witness leads", func() bool { return slices.ContainsFunc(restored, isLeader) })
 	c.RunFor(2 * time.Second)
-	return idle
 }
 
 var restoreShape = shape{peerCount: 9, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: time.Hour}
@@ -188,6 +194,33 @@ func TestKnownIssueRestoredWitnessesThatReachNoOtherPeerAnswerANewClient(t *test
 			return from == c.clients[0].process.Caller.ID && !c.hostsByID[to].disk.wasRestored
 		})
 		if c.readFirstObject().result == resultNotFound {
+			violation = errors.New("an acknowledged store is not found")
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+// The restored witnesses are most of the peers, and were the last to answer the client, which reaches all peers after its suspension.
+func TestKnownIssueRestoredWitnessesAnswerASuspendedClient(t *testing.T) {
+	t.Parallel()
+	size := restoreShape
+	size.peerCount, size.witnessCount = 11, 7
+	var violation error
+	runScript(t, size, func(c *cluster) {
+		c.setRotationPaused(true)
+		founders, suspended := c.listWitnesses(), c.startClient(protocol.RoleWriter)
+		c.clients[0] = suspended
+		removeCut := c.addCut(func(from, to protocol.PeerID) bool {
+			return from == suspended.process.Caller.ID && !slices.Contains(founders, c.hostsByID[to])
+		})
+		c.assertResult(c.readFirstObject(), resultNotFound)
+		c.RunFor(time.Minute)
+		suspended.process.Pause()
+		removeCut()
+		c.moveGroupAndRestoreWitnesses()
+		c.RunFor(40 * time.Second)
+		suspended.process.Resume()
+		if c.clients[0] = suspended; c.readFirstObject().result == resultNotFound {
 			violation = errors.New("an acknowledged store is not found")
 		}
 	})
