@@ -276,7 +276,7 @@ An independent tester judged the first change weaker as described, and the other
 
 | Test | Change | Reason |
 |---|---|---|
-| `TestKnownIssuePeersDialAnyAnnouncedAddress` | **After a failure.** The archive has a document whose holder has no other receiver. The address and the required connection are unchanged. A first replacement used the dial-back of `doctor` to the peer's own host, which an independent tester judged weaker. | A peer on loopback runs no dial-back, and an idle archive need not dial it: in one run nobody did for 2 minutes. |
+| `TestKnownIssuePeersDialAnyAnnouncedAddress` | **After a failure.** The archive has a document whose holder has no other receiver. The address and the required connection are unchanged. A first replacement used the dial-back of `doctor` to the peer's own host, which an independent tester judged weaker. A second reader judged the present one as strict as the original. | A peer on loopback runs no dial-back, and an idle archive need not dial it: in one run nobody did for 2 minutes. |
 | Four new known issues of salvages and IP families | Three edits lengthen timeouts: of the two reads, and of each salvage. `TestKnownIssueInvitationHasNoIPv6AddressOfItsContacts` counts the peer's observations instead of matching the text of `doctor`. | They must not depend on the load. That tester accepted them. |
 | `TestOnlyAnIsolatedAnswerSendsTheKnownRoutesToEveryContact` | `TestComparisonSendsTheKnownRoutesToEveryContact` requires the opposite. | [Its fix caused stale reads](bug-known-routes-fill-a-slow-uplink.md), and was undone. |
 | `TestKnownIssueSweepOnACongestedLinkOverstatesAnOutage` | Its unchanged case must pass, as `TestSweepOnACongestedLinkDoesNotOverstateAnOutage`. | It is fixed. |
