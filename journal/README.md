@@ -131,6 +131,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [An aborted overwrite made a recovery refuse the intact document](bug-aborted-overwrite-blocks-its-document.md)
 - [`revoke --absent-for 720h` selected a peer that had been off for seconds](bug-absent-for-trusts-local-clock.md)
 - [A kept version without a copy blocked the drain of an empty peer](bug-absent-kept-version-blocks-a-drain.md)
+- [Open: a kept version without a copy keeps a rebooted, empty peer from becoming safe](bug-absent-kept-version-blocks-alert.md)
 - [`--accept-stale` started a recovery without `--accept-lost-writes`](bug-accept-stale-skips-consent.md)
 - [Revoking an administrator undid orders that peers had confirmed](bug-administrator-revocation-voids-orders.md)
 - [`recover-group` resumed a rolled-back majority, which wiped the only copies](bug-admission-wipes-only-copies.md)

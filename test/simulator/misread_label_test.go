@@ -157,6 +157,35 @@ func TestKnownIssueRebootedPeerKeepsUnlabelledBytesBesideAnUnavailableGroup(t *t
 	testassert.ExpectKnownIssue(t, violation)
 }
 
+// The surviving witness misses an overwrite, so the recovery keeps the record of a version whose copy is already wiped.
+func TestKnownIssueAbsentKeptVersionRetainsTheBytesOfARebootedPeer(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
+		survivor, emptied := c.listWitnesses()[0], c.getHolder(c.objects[0])
+		overwritten := c.oracle.objects[c.objects[0]].record.Label.GetRef()
+		survivor.crashPeer(false)
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.waitForCondition(time.Minute, "the overwritten copy is wiped", func() bool { return emptied.disk.checkCopy(overwritten) != protocol.CodeOK })
+		c.destroyWitnesses(survivor)
+		c.endFaults()
+		c.requirePlan().requireFinish()
+		kept := c.getFirstKeptRecord()
+		c.assertTrue(kept.Label.GetRef() == overwritten && kept.Damage == protocol.CodeUnrecovered, "the kept record is %+v, expected the unrecovered copy %+v", kept, overwritten)
+		emptied.cutPower()
+		emptied.disk.lacksChecksum = true
+		emptied.startPeer()
+		emptied.setState(protocol.PeerDanger)
+		c.waitUntilEmpty(emptied)
+		if c.RunFor(5 * time.Minute); emptied.disk.retainsUnlabelledSpace {
+			violation = errors.New("a peer without copies is not safe, although the recovery has finished")
+		}
+		c.discardKeptVersions()
+		c.waitForCondition(time.Minute, "the peer is safe after the discard", func() bool { return !emptied.disk.retainsUnlabelledSpace })
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
 func TestKnownIssueEarlierLeaderReleasesNoUnlabelledBytesOfARevokedPeer(t *testing.T) {
 	t.Parallel()
 	var violation error
