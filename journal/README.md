@@ -526,6 +526,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Slow uploads used all the pending transfers of a group](bug-uploads-fill-pending-transfers.md)
 - [`verify --against` failed on an extra document](bug-verify-fails-on-extra.md)
 - [A recovery served the version before an overwrite that it had kept](bug-version-before-lost-overwrite-is-served.md)
+- [Open: a void revocation keeps a peer out of service](bug-void-revocation-strands-documents.md)
 - [A wipe succeeded although the device had kept the keys](bug-wipe-not-read-back.md)
 - [A wipe made the misread labels beside it permanent](bug-wipe-overwrites-misread-labels.md)
 - [After a bulk delete on a hard disk, an evacuation waited for a queue of wipes](bug-wipes-queue-up.md)

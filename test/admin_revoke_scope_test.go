@@ -1,6 +1,8 @@
 package test
 
 import (
+	"context"
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -169,4 +171,54 @@ func TestRevokeDoesNotMistakeAnUnlistedAdministratorForRevoked(t *testing.T) {
 	expectOutputText(t, cluster.RunCommand("revoke", unlisted).ExpectExitCode(2).Stderr, "--force")
 	cluster.RunCommand("revoke", unlisted, "--force").ExpectExitCode(0)
 	cluster.RunCommand("revoke", unlisted).ExpectExitCode(0)
+}
+
+func TestKnownIssueVoidRevocationKeepsAPeerOutOfService(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1, PausesRotation: true})
+	documents := testcluster.GenerateDocuments("papers", 40, 2000)
+	cluster.PutDocuments(documents)
+	source, held := findLargestHolder(cluster, documents)
+	others := slices.DeleteFunc(listNonWitnesses(cluster), func(peer *testcluster.Peer) bool { return peer == source })
+	neighbor, nearSide := others[0], append(cluster.GetWitnesses(0), others[1:]...)
+	deputy, cacheDirectory := inviteProfile(t, cluster, "admin"), t.TempDir()
+	runAsDeputy := func(arguments ...string) testcluster.Output {
+		command := cluster.NewCommand(append(arguments, "--profile", deputy.Path)...)
+		command.Env = append(command.Environ(), "XDG_CACHE_HOME="+cacheDirectory)
+		return command.WaitForOutput()
+	}
+	synchronizeOrders(t, cluster)
+	runAsDeputy("peers").ExpectExitCode(0) // It caches the address of every peer.
+	source.Kill()
+	neighbor.Kill()
+	waitForExitCode(t, cluster, 0, "revoke", deputy.ID.String(), "--reply-timeout", "2s")
+	killEachPeer(nearSide)
+	cluster.StartPeer(neighbor)
+	cluster.WaitUntil("the neighbor has saved the order of the revoked administrator", func(context.Context) error {
+		output := runAsDeputy("revoke", "--force", source.ID.String(), "--reply-timeout", "1s", "--timeout", "8s")
+		if !readSavedTable(t, neighbor).IsRevoked(source.ID) {
+			return errors.New(output.Stderr)
+		}
+		return nil
+	})
+	startRevokedPeer(cluster, source)
+	startEachPeer(cluster, nearSide)
+	waitForAcceptingPeers(cluster, others)
+	cluster.WaitUntil("the neighbor has discarded the void order", func(context.Context) error {
+		if readSavedTable(t, neighbor).IsRevoked(source.ID) {
+			return errors.New("its saved table lists the source as revoked")
+		}
+		return nil
+	})
+
+	expectOutputText(t, cluster.RunCommand("salvage", source.ID.String()).ExpectExitCode(2).Stderr, "is not revoked")
+	var violation error
+	if output := cluster.RunCommand("get", held[0], filepath.Join(t.TempDir(), "document"), "--timeout", "10s"); output.ExitCode != 0 {
+		expectOutputText(t, output.ExpectExitCode(4).Stderr, "peer "+source.ID.String()+" is revoked")
+		violation = errors.New(output.Stderr)
+	}
+	cluster.RunCommand("revoke", "--force", source.ID.String()).ExpectExitCode(0)
+	cluster.RunCommand("salvage", source.ID.String()).ExpectExitCode(0)
+	cluster.ExpectDocuments(documents)
+	testassert.ExpectKnownIssue(t, violation)
 }
