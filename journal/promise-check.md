@@ -479,3 +479,13 @@ At least one of them met that setting. In three separate trials, the checker acc
 | Seed | Product | Links, peers | Result |
 |---|---|---|---|
 | 9023518 | 1cdabb75 | home, 70% outbound-only, 36, with 12 clients | **The run timed out, so no check ran.** [A group released a witness between the losses of two logs](bug-release-leaves-a-bare-majority.md), and had no majority. |
+
+## A recovery that was late
+
+| Seed | Product | Links, peers | Operations | Faults | Known | Result |
+|---|---|---|---|---|---|---|
+| 720969190 | 3a0cc49 | home, 70% outbound-only, 36 | 94,918 | 62 | 7, 5 | **The last `recover-group 6` exited with 4;** the other 25 checks pass |
+
+Group 4 was destroyed on purpose, and `recover-group` then also rebuilt group 6. The checker allows 60 s for a final result of every group. Group 4's last runs took 67 and 8 s, and group 6 got one run, in which two peers counted as unreachable under `--reply-timeout 1s`.
+The group opened without a further command: 49 s later every object had changed holder, and disks and records agreed afterwards. No answer was wrong beyond the known issue.
+The full test suite shared the machine during this phase. Whether that load or the product made those peers late was not determined, and the run was not repeated.
