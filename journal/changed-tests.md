@@ -63,9 +63,9 @@ Their author lists these.
 |---|---|---|
 | `TestKnownIssueBundleHasTheKeysOfOtherMachines` | It became `TestMachineNeedsOnlyTheBundleAndItsOwnKeyFile`. | Fixed. |
 | `TestMachineDirectoryHasOnlyTheKeysOfItsPeers`, `TestCreateArchiveKeepsArchiveThatThePathDenotesIndirectly` | They read, and expect, `founders.keys`. | The keys have moved there. |
-| `TestKnownIssueRevokeBesideAnEarlierReleaseVoidsOrdersBeyondASplit` | It became `TestRevokeBesideAnEarlierReleaseVoidsNoOrderWithoutForce`. The order must stand. The access must end only with `--force`, or after the split. | [No command can do both.](bug-suspension-ignored-by-earlier-releases.md) |
+| `TestKnownIssueRevokeBesideAnEarlierReleaseVoidsOrdersBeyondASplit` | It became `TestRevokeBesideAnEarlierReleaseVoidsNoOrderWithoutForce`. The order must stand. The access must end only with `--force`, or after the split. | [No command can do both.](bugs/suspension-ignored-by-earlier-releases.md) |
 | `TestKnownIssueJoinersLetBothSidesOfASplitConfirmASetting` | It became `TestJoinersLetOnlyOneSideOfASplitConfirmASetting`, and also checks the setting after the heal. | Fixed. |
-| That test, `TestSettingOfAMinorityNeverReplacesAConfirmedOne`, `TestOrderCountsConfirmationsAfterTheReplyTimeout` | **Weaker** in availability: the majority that must confirm includes two witnesses of group 0, and was arbitrary. | [Any other now gets exit code 4.](bug-setting-across-a-split-follows-clocks.md) |
+| That test, `TestSettingOfAMinorityNeverReplacesAConfirmedOne`, `TestOrderCountsConfirmationsAfterTheReplyTimeout` | **Weaker** in availability: the majority that must confirm includes two witnesses of group 0, and was arbitrary. | [Any other now gets exit code 4.](bugs/setting-across-a-split-follows-clocks.md) |
 
 ## Found by a second review
 
@@ -102,7 +102,7 @@ The author of the changes wrote this section.
 
 | Test | Change | Reason |
 |---|---|---|
-| `TestPeerCostDoesNotGrowWithThePopulation` | Unchanged. The mean of three seeds replaced seed 1 for a while. Two independent readers found that looser, since it also let the expected failure pass, so it was withdrawn. | That followed a failure, which can recur when a schedule changes. The limit is on an expected cost, of which one seed is a sample. Seeds 1 to 5 gave 1.29, 1.09, 1.16, **1.31** and 1.10 times the messages in a storm before [every store was checked](bug-unprepared-stream.md), and **1.31**, 1.21, 1.09, 1.28 and 1.11 after. The measured phases have no store. |
+| `TestPeerCostDoesNotGrowWithThePopulation` | Unchanged. The mean of three seeds replaced seed 1 for a while. Two independent readers found that looser, since it also let the expected failure pass, so it was withdrawn. | That followed a failure, which can recur when a schedule changes. The limit is on an expected cost, of which one seed is a sample. Seeds 1 to 5 gave 1.29, 1.09, 1.16, **1.31** and 1.10 times the messages in a storm before [every store was checked](bugs/unprepared-stream.md), and **1.31**, 1.21, 1.09, 1.28 and 1.11 after. The measured phases have no store. |
 | `TestKnownIssueManyFailingReceiversUseUpTheGracePeriod` | It also tries a document of five times the size. | The first size is late only if the working receiver is drawn almost last, which no seed did any more. |
 | `TestKnownIssueInterruptedPutInABusyGroupStaysUnresolved`, `TestKnownIssueModifiedWriterLeaves…` | Their cases are ordinary tests. | They are fixed. |
 | The simulator's oracle | With `hasForked` it follows no replica, and judges no wipe, stream or served copy. | A forked log has no single committed state. Only new tests set it, and they check the disks themselves. |
@@ -112,7 +112,7 @@ The author of the changes wrote this section.
 | `TestKnownIssueShorterEpochMakesRunningHoldsOverdue` | Its holds are 7 minutes old. The case of 4 minutes is an ordinary test. | Only a hold beyond the new limit is still late. |
 | `TestDivergedHistorySeeds`, which is new | The second history recruits no witness. Rotation resumes after the recovery. | Seed 1735 failed, because its first history was deleted before the recovery. `TestKnownIssueResumedWitnessesReplaceTheOnlyIntactOne` runs that case. Seed 3390 took a common, overwritten version for a new one, because the start of a history was read from a lagging witness. |
 | `TestKnownIssueNewWitnessKeeps…`, `…MajorityStays…`, `…ManyStalledDownloads…` | Ordinary tests replace them. The second now covers 3 and 5 witnesses in three domains, and the third runs on real processes. | They are fixed. |
-| The oracle of the recovery seeds | **Weaker.** After a generation has started from a ledger behind the route, a version whose end a survivor knew may be kept. It must still not be served. | [That ledger may be a restored one](bug-lone-restored-survivor-wipes-only-copies.md), so its silence no longer wipes. |
+| The oracle of the recovery seeds | **Weaker.** After a generation has started from a ledger behind the route, a version whose end a survivor knew may be kept. It must still not be served. | [That ledger may be a restored one](bugs/lone-restored-survivor-wipes-only-copies.md), so its silence no longer wipes. |
 | The mutation "skipped number awaits no witness" | A scripted test catches it, by a new assertion. | Its 2,000 random seeds no longer did. A closed group also merges a ledger that it does not await, which probably hides the bug. |
 | `TestSharesFollowUplinks` | **Weaker** for a single seed at high load: 75 s instead of 70. | [No build meets 70 s on every seed.](lateness-at-high-load.md) |
 | `TestAuditShardDialsOnlyThePeersThatItNeeds` | A run that dials every peer is repeated if it took over 250 ms. An audit that always does so still fails. | It failed 2 of 25 runs under load. After that delay, the comparison of views asks every peer by design. |
@@ -124,23 +124,23 @@ It found that the second successor omitted the later run that records the name, 
 
 | Test | Change | Reason |
 |---|---|---|
-| `TestKnownIssueLateHolderWipesASecondContentOfOneVersion`, `TestKnownIssueReturningHolderLeavesARecordWithoutAName` | Ordinary tests replace them. The second asserted a name in the ledger; its successor lists the documents on real processes. | [Both](bug-check-precedes-alias.md) are [fixed](bug-returning-holder-fails-listings.md). |
+| `TestKnownIssueLateHolderWipesASecondContentOfOneVersion`, `TestKnownIssueReturningHolderLeavesARecordWithoutAName` | Ordinary tests replace them. The second asserted a name in the ledger; its successor lists the documents on real processes. | [Both](bugs/check-precedes-alias.md) are [fixed](bugs/returning-holder-fails-listings.md). |
 | The oracle of the recovery seeds | Stricter. An ended version may be kept only if it precedes a generation that did start from a log that ends before the route. | `hasOutdatedOrigin` excused all later versions too, and also a log that had merely not applied the route. |
 | `TestRecoveryThatSkipsANumberKeepsTheOutcomesOfAWitness` | It checks the run's report instead of the ledger. | The report is what its mutation changes for a user. The witness is also an unasked peer, which keeps the group closed until its ledger is merged. |
 | The oracle's `unverifiedOffers` | **After a failure.** It also has the unverified copies that a peer lists to a leader. | Seed 10259 of `TestCombinedRecoveryFaultSeeds` took the rescue of such a copy for a violation. The oracle allowed it after an administrator's `Adopt`, but a leader's own run sends no message. |
 | The same `unverifiedOffers` | **Looser than needed,** in the later judgement of another independent tester. Tightened with the history IDs. | It should mark a copy only when its `Adopt` is applied. |
-| `TestCopyThatRestoredWitnessesHaveNotPreparedStopsTheirGroup` | **Weaker,** in that tester's judgement: its holders now keep running. | [A restarted holder no longer stops the group.](bug-restored-leader-wipes-foreign-copy.md) `…StaysOnARestartedHolder` checks only that its copies stay and can be recovered. |
-| Two requests in `test/simulator/recovery_test.go` | They set `AcceptsLostWrites`. | [A peer requires it.](bug-earlier-command-skips-consent.md) |
+| `TestCopyThatRestoredWitnessesHaveNotPreparedStopsTheirGroup` | **Weaker,** in that tester's judgement: its holders now keep running. | [A restarted holder no longer stops the group.](bugs/restored-leader-wipes-foreign-copy.md) `…StaysOnARestartedHolder` checks only that its copies stay and can be recovered. |
+| Two requests in `test/simulator/recovery_test.go` | They set `AcceptsLostWrites`. | [A peer requires it.](bugs/earlier-command-skips-consent.md) |
 | `TestKnownIssueGatewayForgetsAFailedListing`, `TestKnownIssueBoto3KeepsTheTailOfABrokenDownload` | Their cases of a plain restart are ordinary tests. They now run the cases that remain. | Those cases are fixed. An independent tester judged this row and the next as strict or stricter, except that the ordinary test accepted any failure; it now requires the 412. |
-| `TestGatewayLetsS3fsTakeNoStoredFileForAbsent`, `TestKnownIssueS3fsRetriesADirectory…` | The first expects 409 instead of 503. The second is named `…S3fsCannotOpenADirectory…`. | [s3fs repeats a 503 for 90 s.](bug-s3fs-listing-stalls.md) |
+| `TestGatewayLetsS3fsTakeNoStoredFileForAbsent`, `TestKnownIssueS3fsRetriesADirectory…` | The first expects 409 instead of 503. The second is named `…S3fsCannotOpenADirectory…`. | [s3fs repeats a 503 for 90 s.](bugs/s3fs-listing-stalls.md) |
 | `TestKnownIssueDownloadsCrowdAVerySlowLink` | It is `TestWindowDoesNotGrowOnAVerySlowLink`, with the same case and limit. | It is fixed. |
 | `TestKnownIssueLateRetryOfAnInterruptedStoreStaysUnresolved` | 8,192 other stores abort before the retry. Its former case is in `TestLateRetryOfAnAbortedStoreIsAcceptedOnlyIfNothingWasApplied`. | That case is fixed. |
 | `FuzzOpen` | One more seed. | It has a label far beyond the object file. |
 | The simulator's `ListCopies` | It excuses no hidden label on a marked disk that has a zeroed one. | A recovery must wait for it. Only the new test has such a disk. |
 | `TestKnownIssueStoresOverfillManyUnequalQuotas` | It is `TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas`, with the same case and limit. | It is fixed. |
-| `TestFullPeerStaysWithinItsQuota` | Other peers evacuate in turn until the quota is full. Its assertions are unchanged. | [Rotation alone no longer fills a quota](bug-unequal-quotas-lose-reserve.md) beside peers with room. |
+| `TestFullPeerStaysWithinItsQuota` | Other peers evacuate in turn until the quota is full. Its assertions are unchanged. | [Rotation alone no longer fills a quota](bugs/unequal-quotas-lose-reserve.md) beside peers with room. |
 | `TestMergedShardsGiveTheFiguresOfTheWholeArchive` | Its shards have reads of unreachable holders, some of them dead. It expects 50% answered, and 75% without dead holders. | Since `AnsweredWhereUpPercent` was removed, both expected values were 90%, so it did not show that a read is disregarded. |
-| `TestKnownIssueConcurrentTransferIsRefusedAfterAnOverwrite` | It is `TestConcurrentTransfersEachGetTheCurrentVersion` with the same requests, and expects the refusal of the second GET. | Its fix [joined two versions](bug-s3-earlier-lookup-admits-a-retry.md), and was undone. |
+| `TestKnownIssueConcurrentTransferIsRefusedAfterAnOverwrite` | It is `TestConcurrentTransfersEachGetTheCurrentVersion` with the same requests, and expects the refusal of the second GET. | Its fix [joined two versions](bugs/s3-earlier-lookup-admits-a-retry.md), and was undone. |
 | `TestKeyedDeleteReplaysNoFailureOfAnEarlierRelease` | It was deleted, and is restored with the same case. It clears `IsRepeated` before the reply is encoded, and its deletes are in the checked history. | It cleared the mark after the encoding, so the client still got it. The oracle also rejected the wipe of its unrecorded delete. |
 
 ## Judged by a tester of placement and audits
@@ -157,9 +157,9 @@ It found that the second successor omitted the later run that records the name, 
 | Test | Change | Verdict |
 |---|---|---|
 | `TestKnownIssueRestoredContentsAdmitTheRetryOfADownload` | It is now `TestRestoredContentsAdmitNoRetryOfADownload`. | Stricter, by an independent tester: it requires 412, also for rclone. |
-| `TestRcloneUpdatesALostDocumentThatHasNoModificationTime` | It is now `TestKnownIssueRcloneUpdatesNoLostDocumentWithoutAModificationTime`. | **Weaker:** its fix [caused another loss](bug-s3-false-age-deletes-last-copy.md), and was undone. After an independent review, it also requires the deleted original and the 503. |
+| `TestRcloneUpdatesALostDocumentThatHasNoModificationTime` | It is now `TestKnownIssueRcloneUpdatesNoLostDocumentWithoutAModificationTime`. | **Weaker:** its fix [caused another loss](bugs/s3-false-age-deletes-last-copy.md), and was undone. After an independent review, it also requires the deleted original and the 503. |
 | `TestKnownIssueResticInitAddsAKeyAfterAFailedLookup` | It is now `TestResticInitAddsNoKeyAfterAFailedLookup`. | Stricter, by an independent tester. |
-| `TestRcloneNeitherDeletesNorReadsAfterAFailedHead` | One refusal ends the guard, and a later HeadObject no longer does. | It follows [the corrected rule](bug-s3-failed-head-dates-document-now.md), by its author. |
+| `TestRcloneNeitherDeletesNorReadsAfterAFailedHead` | One refusal ends the guard, and a later HeadObject no longer does. | It follows [the corrected rule](bugs/s3-failed-head-dates-document-now.md), by its author. |
 
 ## Changed with the history IDs
 
@@ -205,12 +205,12 @@ An independent tester found the changes in this table as strict as before, and a
 
 ## Changed with the guard after a cancelled HeadObject
 
-`TestCancelledHeadCausesNoRefusal` required [a behaviour that lost a document](bug-s3-timed-out-head-sets-no-guard.md). Its case is now `TestKnownIssueInterruptedRcloneFailsOneReadOfAnother`, on real processes.
+`TestCancelledHeadCausesNoRefusal` required [a behaviour that lost a document](bugs/s3-timed-out-head-sets-no-guard.md). Its case is now `TestKnownIssueInterruptedRcloneFailsOneReadOfAnother`, on real processes.
 An independent tester found `TestRcloneNeitherDeletesNorReadsAfterAFailedHead` stricter about a later HeadObject, and weaker by design: it requires one refusal instead of two.
 
 ## Changed with an undone fix
 
-`TestSlowReceiverIsChosenIfEveryFastOneFails` is now `TestKnownIssueFailingFastReceiversHideASlowOne`, because [its fix did more harm](bug-failing-fast-receivers-hide-a-slow-one.md).
+`TestSlowReceiverIsChosenIfEveryFastOneFails` is now `TestKnownIssueFailingFastReceiversHideASlowOne`, because [its fix did more harm](bugs/failing-fast-receivers-hide-a-slow-one.md).
 
 ## Mutations that history IDs mask
 
@@ -241,7 +241,7 @@ An independent tester judged the new checks of the mutations, the setting and th
 | Test | Change | Verdict of an independent reader |
 |---|---|---|
 | `TestStoreContinuesWhileTheRelayDrainsItsBuffer` | A quota, not danger, keeps the document off the dialable peers. The store must outlast its timeout. Without its fix it fails in 8 of 8 runs, not 2 of 5. | Stricter. |
-| `TestRcloneNeitherDeletesNorReadsAfterAFailedHead` | It expects a second refusal, and success only after a HeadObject. It had required [a bug](bug-s3-lost-refusal-admits-delete.md). | Stricter. |
+| `TestRcloneNeitherDeletesNorReadsAfterAFailedHead` | It expects a second refusal, and success only after a HeadObject. It had required [a bug](bugs/s3-lost-refusal-admits-delete.md). | Stricter. |
 | `TestHeadThatEndsAtTheTimeoutOfRcloneRefusesADeleteUntilALookup` | The second delete follows a HeadObject. Its name ended in `RefusesOneDelete`. | Weaker by design: it no longer checks that only one delete is refused. |
 | `TestKnownIssueInterruptedRcloneFailsOneReadOfAnother` | The read must succeed after 31 s. | Stricter. |
 | `TestLatestLookupOfANameDecidesWhetherItMayBeOverwritten` | A refused lookup of `KEY_$folder$` by s3fs must set no guard. | Stricter. |
@@ -268,9 +268,9 @@ An independent tester judged the first change weaker as described, and the other
 
 | Test | Change | Reason |
 |---|---|---|
-| `TestKnownIssueFailingFastReceiversHideASlowOne` | Its unchanged case must pass, as `TestSlowReceiverIsChosenIfEveryFastOneRefusesItsStreams`. | [Fixed.](bug-failing-fast-receivers-hide-a-slow-one.md) A new known issue has stalled streams. |
+| `TestKnownIssueFailingFastReceiversHideASlowOne` | Its unchanged case must pass, as `TestSlowReceiverIsChosenIfEveryFastOneRefusesItsStreams`. | [Fixed.](bugs/failing-fast-receivers-hide-a-slow-one.md) A new known issue has stalled streams. |
 | `TestEvacuationChoosesASlowReceiverIfTheFastOnesStall` | **Weaker:** it is now `TestKnownIssueStallingFastReceiversBlockAnEvacuation`. | That part of the fix slowed an evacuation after ordinary outages, and was undone. An independent tester found that it accepted any failure; it now accepts only the remaining copy. |
-| `TestKnownIssueRemovedWitnessKeepsItsLogBesideTwoCutLinks` | Its case must pass under every seed, as `TestRemovedWitnessDeletesItsLogBesideTwoCutLinks`. | [Fixed.](bug-removed-witness-keeps-its-log.md) A new known issue has three cut links. |
+| `TestKnownIssueRemovedWitnessKeepsItsLogBesideTwoCutLinks` | Its case must pass under every seed, as `TestRemovedWitnessDeletesItsLogBesideTwoCutLinks`. | [Fixed.](bugs/removed-witness-keeps-its-log.md) A new known issue has three cut links. |
 
 ## Changed with the last fixes of the operator's commands
 
@@ -278,7 +278,7 @@ An independent tester judged the first change weaker as described, and the other
 |---|---|---|
 | `TestKnownIssuePeersDialAnyAnnouncedAddress` | **After a failure.** The archive has a document whose holder has no other receiver. The address and the required connection are unchanged. A first replacement used the dial-back of `doctor` to the peer's own host, which an independent tester judged weaker. A second reader judged the present one as strict as the original. | A peer on loopback runs no dial-back, and an idle archive need not dial it: in one run nobody did for 2 minutes. |
 | Four new known issues of salvages and IP families | Three edits lengthen timeouts: of the two reads, and of each salvage. `TestKnownIssueInvitationHasNoIPv6AddressOfItsContacts` counts the peer's observations instead of matching the text of `doctor`. | They must not depend on the load. That tester accepted them. |
-| `TestOnlyAnIsolatedAnswerSendsTheKnownRoutesToEveryContact` | `TestComparisonSendsTheKnownRoutesToEveryContact` requires the opposite. | [Its fix caused stale reads](bug-known-routes-fill-a-slow-uplink.md), and was undone. |
+| `TestOnlyAnIsolatedAnswerSendsTheKnownRoutesToEveryContact` | `TestComparisonSendsTheKnownRoutesToEveryContact` requires the opposite. | [Its fix caused stale reads](bugs/known-routes-fill-a-slow-uplink.md), and was undone. |
 | `TestKnownIssueSweepOnACongestedLinkOverstatesAnOutage` | Its unchanged case must pass, as `TestSweepOnACongestedLinkDoesNotOverstateAnOutage`. | It is fixed. |
 
 ## Known issues that accepted any failure

@@ -6,7 +6,7 @@
 
 | Seed | Cause | State |
 |---|---|---|
-| 8002009, 9003545 | [Failing receivers preceded a slow one.](bug-failing-fast-receivers-hide-a-slow-one.md) | Fixed |
+| 8002009, 9003545 | [Failing receivers preceded a slow one.](bugs/failing-fast-receivers-hide-a-slow-one.md) | Fixed |
 | 8010089, 8011445 | The holder's uplink fell to an 80th. A split then cut the receiver of a running stream from its group, and the stream ended 30 s later. | Open |
 | 8014893 | The uplink fell to a 40th. The holder cancelled one stream, and the receiver of the next became a witness after 28 s. | Open |
 | 10001877, 10006593 | The uplink fell to an 80th or a 20th, and streams of about 50 s went to failing receivers. | Open |
@@ -31,7 +31,7 @@ With the fix for failing receivers, 2,000 new runs of `TestLastingFaultSeeds` fr
 | Test | Further seeds | Cause |
 |---|---|---|
 | `TestPredecessorOfALostAdoptedStoreStaysOrphanedInTheNextGeneration` | 80 of 200 failed. | [The test was wrong.](changed-tests.md) |
-| `TestRotationIsTimelyBesideHouseholdTraffic` | 2 of 40 failed. | One was [a bug](bug-outdated-status-repeats-a-handoff.md). In the other, a stream between two congested links took 20 s, and the hold 70.8 s against 70. Cancelling it would fail the test too. |
+| `TestRotationIsTimelyBesideHouseholdTraffic` | 2 of 40 failed. | One was [a bug](bugs/outdated-status-repeats-a-handoff.md). In the other, a stream between two congested links took 20 s, and the hold 70.8 s against 70. Cancelling it would fail the test too. |
 | `TestSharesFollowUplinks` | 1 of 40 failed in each case. | 71.5 s against 70, after a slow peer took 20 documents in 3 s. 80.0 s against 75 at high load, which was not traced. |
 | `TestPeerCostDoesNotGrowWithThePopulation` | 4 of 4 passed, with 1.13 to 1.29 times the messages in a storm, against 1.3. | The smaller archive's cost varies with the routes that its storm changes, and the larger one compares directories for longer. |
 
@@ -39,7 +39,7 @@ The last three are unchanged, and can still fail under another schedule. Their l
 
 ## Recoveries
 
-With [the comparison of the survivors' histories](bug-freshest-history-vouches-for-another.md), `TestRecoverySeeds`, `TestSleepingWitnessSeeds`, `TestCombinedRecoveryFaultSeeds` and `TestInterruptedRecoverySeeds` each ran 1,500 seeds from 20000,
+With [the comparison of the survivors' histories](bugs/freshest-history-vouches-for-another.md), `TestRecoverySeeds`, `TestSleepingWitnessSeeds`, `TestCombinedRecoveryFaultSeeds` and `TestInterruptedRecoverySeeds` each ran 1,500 seeds from 20000,
 and 300 from 30000. That comparison reported no fork in any.
 
 Only seed 30137 of `TestCombinedRecoveryFaultSeeds` failed, as it does without it. A recovery adopted the copy of a pending rescue, which closed that transfer, and the sender rightly rescued the unverified record again.

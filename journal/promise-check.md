@@ -400,7 +400,7 @@ A reader who wrote none of the product removed what these tests excused, or tied
 | Excuse | Now |
 |---|---|
 | No delete or precondition in a lost group's last 2 s, and a refusal there counted as unknown | It sends both, and records each answer as given. A name that is not linearizable passes only as the known issue of `--accept-lost-writes`: its group was rebuilt, both halves of its history are linearizable, and the second starts from a put that failed in those 2 s or preceded a delete of that time. An undone overwrite or a lost document still fails. The report counts those names. |
-| Kept copies were discarded before the count | It counts before and after. A spare copy must have a listed version, and a listed copy must be on its disk unless it is marked. That found [a bug](bug-kept-listing-shows-absent-copies.md). |
+| Kept copies were discarded before the count | It counts before and after. A spare copy must have a listed version, and a listed copy must be on its disk unless it is marked. That found [a bug](bugs/kept-listing-shows-absent-copies.md). |
 | A damaged disk excused an object for the whole run | It excuses one copy, from the damage until any answer has shown a later copy. |
 | `isEveryGroupOpen` accepted a put from before a rebuild | The put must have the newest generation that a run has reported. |
 | No one-way cut | Each run cuts a leader in each direction for 6 s. Runs of a minute or more also draw such cuts at random. |
@@ -466,7 +466,7 @@ so a hold now ends where the checker begins that command. The 21 s before the pa
 | Seed | Product | Links, peers | Operations | Faults | Known | Result |
 |---|---|---|---|---|---|---|
 | 748186771 | 0967cd9 | home, 70% outbound-only, 36 | 97,469 | 64 | 2, 0 | pass; longest hold 31.3 s |
-| 1 | 3f93a2c | small | 195,290 | 26 | 4, 0 | **[Two revoked peers did not become safe](bug-revoked-peer-waits-for-a-recovery.md)** |
+| 1 | 3f93a2c | small | 195,290 | 26 | 4, 0 | **[Two revoked peers did not become safe](bugs/revoked-peer-waits-for-a-recovery.md)** |
 | 813679018 | 055d7aa | mixed, 24 | 94,402 | 43 | 5, 3 | pass; longest hold 44.9 s |
 
 ## Repeated runs of the small archive
@@ -478,7 +478,7 @@ At least one of them met that setting. In three separate trials, the checker acc
 
 | Seed | Product | Links, peers | Result |
 |---|---|---|---|
-| 9023518 | 1cdabb75 | home, 70% outbound-only, 36, with 12 clients | **The run timed out, so no check ran.** [A group released a witness between the losses of two logs](bug-release-leaves-a-bare-majority.md), and had no majority. |
+| 9023518 | 1cdabb75 | home, 70% outbound-only, 36, with 12 clients | **The run timed out, so no check ran.** [A group released a witness between the losses of two logs](bugs/release-leaves-a-bare-majority.md), and had no majority. |
 
 ## A recovery that was late
 

@@ -41,6 +41,6 @@ The check was wrong. It now accepts a missing version only if the superseded gen
 | Lead | Result |
 |---|---|
 | `MayChangeRecords` ignored `AssumesFork`. | A quorum read could serve a document whose refusal had committed and was not yet applied. It now counts as a conflict: `TestAssumedForkConflictsWithAReadOfAKeptObject`. |
-| A merge ignores the history of an equally fresh survivor. | If that history differs, [it wiped a store](bug-freshest-history-vouches-for-another.md), as did a less fresh one. If only the other survivor knows its history IDs, they are still ignored, and [an obsolete copy can be kept](bug-unknown-history-keeps-deleted-copies.md). An equal last term and index do not show equal logs after a restore, so they must not vouch for the first survivor's silence. |
-| A wipe is confirmed between `ListCopies` and `Adopt`. | [A needless refusal](bug-confirmed-wipe-shows-a-fork.md), fixed. |
-| A store commits only in part. | [A needless refusal](bug-partly-committed-store-shows-a-fork.md), open. |
+| A merge ignores the history of an equally fresh survivor. | If that history differs, [it wiped a store](bugs/freshest-history-vouches-for-another.md), as did a less fresh one. If only the other survivor knows its history IDs, they are still ignored, and [an obsolete copy can be kept](bugs/unknown-history-keeps-deleted-copies.md). An equal last term and index do not show equal logs after a restore, so they must not vouch for the first survivor's silence. |
+| A wipe is confirmed between `ListCopies` and `Adopt`. | [A needless refusal](bugs/confirmed-wipe-shows-a-fork.md), fixed. |
+| A store commits only in part. | [A needless refusal](bugs/partly-committed-store-shows-a-fork.md), open. |

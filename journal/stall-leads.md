@@ -23,7 +23,7 @@ Without the second load there was none. So that mistake of the procedure suffice
 
 **Tried:** `custody bench --links mixed --scenario storm --epoch 60s` without that limit. The import took 150 s, the warm-up 60 s and the evacuation 37 s, so with its start-up the limit would have ended the storm, as suspected.
 No object was overdue, missing or duplicated. The run had another violation: 128 read-backs in flight exceed the read share of a holder with 5 Mbit/s, and 376 were refused as `overloaded`, which is the [stated limit of reads](read-admission.md). The build 71a83a0 had 405.
-With 16 in flight, 6 first attempts were refused, and their repetitions were answered. The benchmark has since been [fixed](bug-read-back-overloads-holders.md).
+With 16 in flight, 6 first attempts were refused, and their repetitions were answered. The benchmark has since been [fixed](bugs/read-back-overloads-holders.md).
 
 ## A loop of messages to the local replica
 

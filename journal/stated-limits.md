@@ -35,4 +35,4 @@ The documents stated 32 limits of the promises. A limit that loses data or answe
 | A handoff needs a direct path | Known issue. |
 | A zeroed label is freed; a power failure during a wipe on a full file system can damage another label | The first is narrowed to a known issue. The second is a known issue. **No fix was tried**; pages that are reserved for backups in advance might close it. |
 | `--accept-stale` and `--accept-loss` can serve old versions or answer "not found" | Known issue. A group that opens without a peer cannot know what only that peer has. |
-| `audit` exits with 0 beside an unreachable peer without recorded documents, which may have a spare | [Fixed](bug-audit-succeeds-beside-unchecked-disk.md). |
+| `audit` exits with 0 beside an unreachable peer without recorded documents, which may have a spare | [Fixed](bugs/audit-succeeds-beside-unchecked-disk.md). |

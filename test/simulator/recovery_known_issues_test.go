@@ -11,7 +11,7 @@ import (
 	"custody/test/testassert"
 )
 
-// journal/bug-revoked-witnesses-answer.md, bug-recovery-guesses-by-default.md and bug-generation-granted-twice.md show why these cases remain.
+// journal/bugs/revoked-witnesses-answer.md, bugs/recovery-guesses-by-default.md and bugs/generation-granted-twice.md show why these cases remain.
 
 func TestKnownIssueAcceptedRecoveryUndoesADelete(t *testing.T) {
 	t.Parallel()

@@ -26,7 +26,7 @@ func getPlaceholderETag(info *client.Info) string {
 
 // getPublishedInfo returns what listings and HeadObject say of a document. S3 cannot mark one as unreadable, and a downward sync
 // would delete the original of an omitted one. It therefore gets a placeholder that differs from its original just enough to
-// fail a comparison, and whose age is true. journal/bug-s3-placeholders.md has the trials.
+// fail a comparison, and whose age is true. journal/bugs/s3-placeholders.md has the trials.
 func getPublishedInfo(record *client.Record) client.Info {
 	info := record.Info
 	if record.Damage == client.CodeOK {

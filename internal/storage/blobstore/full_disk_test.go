@@ -90,7 +90,7 @@ func TestWipeOnAFullFileSystemMayExposeMoreLabelsThanTheBallastHolds(t *testing.
 	requireEqual(t, "scanned count", len(scanContents(t, disk.Path).Copies), len(labels)-pageCount)
 }
 
-// journal/bug-key-stays-on-full-copy-on-write.md shows why this case remains.
+// journal/bugs/key-stays-on-full-copy-on-write.md shows why this case remains.
 func TestKnownIssueWipeWaitsOnAFullFileSystemWithoutBallast(t *testing.T) {
 	t.Parallel()
 	labelFile, objectFile, labels := createFiles(t, 3)
