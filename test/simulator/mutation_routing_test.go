@@ -1,0 +1,112 @@
+package simulator
+
+var routingMutations = []mutation{
+	{
+		name: "isolated witness does not mark its answer", file: "core/standing/requests.go", tests: "MarksItsAnswers",
+		original: "response.IsIsolated = true", replacement: "response.IsIsolated = false",
+	},
+	{
+		name: "resumed peer answers before its check", file: "core/standing/monitor.go", tests: "ResumedLeaderAnswersNobody",
+		original: "= false, true, nil, 0", replacement: "= true, false, nil, 0",
+	},
+	{
+		name: "lease never expires", file: "core/standing/monitor.go", tests: "MarksItsAnswers",
+		original: "< timing.StandingLease", replacement: "< time.Hour",
+	},
+	{
+		name: "client trusts the first view", file: "core/routing/viewer.go", tests: "CountsAsConnected|ComparesViewsAgain",
+		original: "requiredViewCount = 3", replacement: "requiredViewCount = 0",
+	},
+	{
+		name: "isolated peer calls itself connected", file: "core/standing/requests.go", tests: "CountsAsConnected|ComparesViewsAgain",
+		original: "view.IsConnected = isConnected", replacement: "view.IsConnected = true",
+	},
+	{
+		name: "isolated client trusts a witness's lease", file: "core/routing/viewer.go", tests: "StoppedClocks",
+		original: "if isIsolated || ", replacement: "if isIsolated || false && ",
+	},
+	{
+		name: "lease is not confirmed", file: "core/standing/requests.go", tests: "StoppedClocks",
+		original: "&& query.ConfirmsLease", replacement: "&& false",
+	},
+	{
+		name: "every view waits for a confirmation", file: "core/standing/requests.go", tests: "SlowSample",
+		original: " && query.ConfirmsLease", replacement: "",
+	},
+	{
+		name: "checks for clients have no budget", file: "core/standing/confirmation.go", tests: "ShareABudget",
+		original: "ChargeTokens(m.reactor.GetNow(), 1)", replacement: "ChargeTokens(m.reactor.GetNow(), 0)",
+	},
+	{
+		name: "started peer answers before its check", file: "core/standing/requests.go", tests: "RestartedWitnessRefuses",
+		original: "case !m.isAdmitted:", replacement: "case false:",
+	},
+	{
+		name: "quorum read ignores unapplied entries", file: "core/routing/quorum_read.go", tests: "NoFollowerHasApplied",
+		original: "return report.Objects[index].LastConflict <= d.newest.Applied", replacement: "return true",
+	},
+	{
+		name: "quorum read accepts a minority", file: "core/routing/quorum_read.go", tests: "DeposedLeader",
+		original: "return count > len(d.newest.Voters)/2", replacement: "return count > 0",
+	},
+	{
+		name: "quorum read takes the first state instead of the newest", file: "core/routing/quorum_read.go", tests: "NewestReport",
+		original: "answer := d.newest.Objects[index]", replacement: "answer := d.reports[0].Objects[index]",
+	},
+	{
+		name: "announcement is the same for each request", file: "core/operation/read.go", tests: "AnnouncedConfirmation",
+		original: "r.client.reactor.Random.Uint64())", replacement: "0)",
+	},
+	{
+		name: "cached holder is never checked", file: "core/operation/read_hedge.go", tests: "CachedHolderThat",
+		original: "if running == nil {", replacement: "if true {",
+	},
+	{
+		name: "refusal although a stream may have committed", file: "core/operation/write.go", tests: "AbandonedAfterItsBytesLeft",
+		original: "err = NewUnknownOutcomeError(err)", replacement: "",
+	},
+	{
+		name: "write is never in doubt", file: "core/operation/write.go", tests: "StalledStore",
+		original: "return w.doubtingStore != nil", replacement: "return false",
+	},
+	{
+		name: "abandoned object counts as unsent", file: "core/operation/write.go", tests: "AbandonedAfterItsBytesLeft",
+		original: " && s.upload.WithholdObject(w.labelIndex)", replacement: "",
+	},
+	{
+		name: "abandoned object is sent", file: "core/operation/write.go", tests: "AbandonedBeforeItsStream",
+		original: "w.body, w.onEnd = nil, nil", replacement: "w.onEnd = nil",
+	},
+	{
+		name: "new request ID for each attempt of a store", file: "core/operation/store.go", tests: "ReplyIsLost",
+		original: "s.command.Attempt.Number++", replacement: "s.command.Token.Request = s.client.drawRequestID()",
+	},
+	{
+		name: "store leaves no time to resolve its stream", file: "core/operation/store.go", tests: "StalledStore",
+		original: "s.client.writeTimeout-s.getResolutionTimeout())", replacement: "s.client.writeTimeout)",
+	},
+	{
+		name: "repeated delete gets a new request ID", file: "core/operation/deletion.go", tests: "RestartedDeletion",
+		original: "case d.command != nil:", replacement: "case false:",
+	},
+	{
+		name: "denial of a sent delete is final", file: "core/operation/deletion.go", tests: "DenialOfARepeatedDelete",
+		original: "case d.IsSent():", replacement: "case d.IsSent() && protocol.GetCode(cause) != protocol.CodeDenied:",
+	},
+	{
+		name: "read mixes two versions", file: "core/operation/read.go", tests: "RangeOfAReplacedVersion",
+		original: "r.selection.Version != location.Copy.Version:", replacement: "false:",
+	},
+	{
+		name: "redirect taken for the copy", file: "core/operation/read.go", tests: "FollowsTheRedirect",
+		original: "case location.Holder != r.peer:", replacement: "case false:",
+	},
+	{
+		name: "absence without a majority", file: "core/operation/read.go", tests: "DeposedLeaderDoesNotProveAbsence",
+		original: "r.confirmHolder(r.askHolder)", replacement: "r.failOpen(&protocol.Error{Code: protocol.CodeNotFound})",
+	},
+	{
+		name: "each call of a read has its own timeout", file: "core/operation/read.go", tests: "LateRange",
+		original: "query, r.retrier.getRemaining(),", replacement: "query, r.options.Timeout,",
+	},
+}

@@ -1,0 +1,32 @@
+package simulator
+
+var witnessMutations = []mutation{
+	{
+		name: "unasked peer wipes without a digest", file: "core/witness/checks.go", tests: "UnaskedPeerGetsNoWipe",
+		original: "return !hasDigest &&", replacement: "return false && !hasDigest &&",
+	},
+	{
+		name: "foreign copy is wiped", file: "core/witness/checks.go", tests: "CopyThatRestoredWitnesses",
+		original: "range reply.ForeignIndexes {", replacement: "range reply.ForeignIndexes[:0] {",
+	},
+	{
+		name: "history of a label is ignored", file: "core/witness/foreign_copies.go", tests: "StartsAfterACompaction",
+		original: "if state.LacksCommand(origin.Command) {", replacement: "if false {",
+	},
+	{
+		name: "merge waits for three voters", file: "core/witness/leadership.go", tests: "OnlySurvivors",
+		original: "!isMerge ||", replacement: "true || !isMerge ||",
+	},
+	{
+		name: "displaced wipe notice is not repeated", file: "core/witness/supervision.go", tests: "BulkWriteDisplaced",
+		original: "ChecksAll: true", replacement: "ChecksAll: false",
+	},
+	{
+		name: "replica accepted from a replaced bootstrap member", file: "core/witness/recruitment.go", tests: "AbandonedRecovery",
+		original: "case !isWitness && routePosition", replacement: "case false && !isWitness && routePosition",
+	},
+	{
+		name: "stores never delayed for a reader", file: "core/witness/reads.go", tests: "HotKey",
+		original: "if request.DelayStores {", replacement: "if false {",
+	},
+}
