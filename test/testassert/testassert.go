@@ -60,11 +60,11 @@ func SkipOutsideCI(t testing.TB, format string, arguments ...any) {
 }
 
 // ExpectKnownIssue ends a test that is expected to fail. The test has run its case, and violation describes the broken
-// promise that it observed. A nil violation fails the test, because the README then lists an issue that does not exist.
+// promise that it observed. A nil violation fails the test, because docs/known-issues.md then lists an issue that does not exist.
 func ExpectKnownIssue(t testing.TB, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatal("the known issue did not occur: assert the promise instead, and delete the issue from README.md")
+		t.Fatal("the known issue did not occur: assert the promise instead, and delete the issue from docs/known-issues.md")
 	}
 	t.Logf("expected failure: %v", violation)
 }
