@@ -12,25 +12,17 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync"
 	"testing"
-
-	"golang.org/x/sync/semaphore"
 
 	"custody/internal/storage/datadir"
 	"custody/test/breakpoint"
 	"custody/test/testassert"
 )
 
-// peersPerCore bounds the peer processes of the tests that run at once. Most of them are idle.
-const peersPerCore = 24
-
 var (
 	buildDirectory string
-	peerCapacity   = int64(peersPerCore * min(runtime.GOMAXPROCS(0), 16))
-	peerSlots      = semaphore.NewWeighted(peerCapacity)
 
 	usesRaceDetector = flag.Bool("race-peers", false, "build the custody binary with the race detector")
 	keepsDirectories = flag.Bool("keep-failed", false, "keep the directories of archives whose test failed")
@@ -101,19 +93,15 @@ func buildBinary(name string, flags ...string) (string, error) {
 // GetBinary returns the path of the custody executable, which is built once for all tests of the package.
 func GetBinary(t testing.TB) string {
 	t.Helper()
+	skipIfShort(t)
 	path, err := buildShippedBinary()
 	testassert.RequireNoError(t, err)
 	return path
 }
 
-// ReservePeers waits until the machine has room for count more peer processes, and keeps it until the test ends.
-// Start calls it; a test that starts peers by other means calls it itself. A test must reserve only once.
-func ReservePeers(t testing.TB, count int) {
+func skipIfShort(t testing.TB) {
 	t.Helper()
-	if runtime.GOOS != "linux" {
-		t.Skip("real-process tests need the loopback addresses and signals of Linux")
+	if testing.Short() {
+		t.Skip("-short omits the tests on real processes")
 	}
-	weight := min(int64(count), peerCapacity)
-	testassert.RequireNoError(t, peerSlots.Acquire(t.Context(), weight))
-	t.Cleanup(func() { peerSlots.Release(weight) })
 }

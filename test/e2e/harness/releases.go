@@ -1,0 +1,36 @@
+package harness
+
+import (
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"custody/test/testassert"
+)
+
+// previousReleaseCommit has the same wire version as this release.
+const previousReleaseCommit = "84893f1"
+
+// BuildPreviousRelease is BuildRelease for previousReleaseCommit.
+func BuildPreviousRelease(t *testing.T) (binaryPath string) {
+	t.Helper()
+	return BuildRelease(t, previousReleaseCommit)
+}
+
+// BuildRelease builds the executable of a commit of this repository.
+func BuildRelease(t *testing.T, commit string) (binaryPath string) {
+	t.Helper()
+	directory := t.TempDir()
+	if output, err := exec.Command("git", "-C", RepositoryRoot, "archive", "-o", filepath.Join(directory, "source.tar"), commit).CombinedOutput(); err != nil {
+		testassert.SkipOutsideCI(t, "commit %s is unavailable: %v: %s", commit, err, output)
+	}
+	build := exec.Command("sh", "-c", "tar xf source.tar && go build -trimpath -o previous ./cmd/custody")
+	build.Dir = directory
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("build commit %s: %v\n%s", commit, err, output)
+	}
+	return filepath.Join(directory, "previous")
+}
+
+// RepositoryRoot is relative to the directory of an end-to-end test package.
+const RepositoryRoot = "../../.."
