@@ -73,15 +73,19 @@ A copy that is not served, and not known to be refused, deleted or overwritten, 
 		if *selectsAll {
 			groups = archive.GetArchive().ListGroupIDs()
 		}
-		switch results, err := archive.RecoverGroups(ctx, groups, options); {
+		results, err := archive.RecoverGroups(ctx, groups, options)
+		if err != nil {
+			return err
+		}
+		switch previews, err := previewAwaitedPeers(ctx, archive, results); {
 		case err != nil:
 			return err
 		case *selectsAll:
-			return app.printRecoverySummary(archive, results)
+			return app.printRecoverySummary(archive, results, previews)
 		case results[0].Err != nil:
 			return describeObstacle(results[0])
 		default:
-			row, err := newGroupRecovery(archive, results[0])
+			row, err := newGroupRecovery(archive, results[0], previews)
 			return errors.Join(err, app.printObject(row), app.printRecoveryDetails(row), describeObstacle(results[0]))
 		}
 	})
@@ -159,8 +163,8 @@ type groupRecovery struct {
 	Choices    []recoveryChoice     `json:"choices" table:"-"`
 }
 
-func newGroupRecovery(archive *admin.Admin, result recovery.Result) (row groupRecovery, err error) {
-	row = groupRecovery{Report: result.Report, State: getRecoveryState(result), Choices: listRecoveryChoices(result)}
+func newGroupRecovery(archive *admin.Admin, result recovery.Result, previews revocationPreviews) (row groupRecovery, err error) {
+	row = groupRecovery{Report: result.Report, State: getRecoveryState(result), Choices: listRecoveryChoices(result, previews)}
 	if obstacle := describeObstacle(result); obstacle != nil {
 		row.Reason = obstacle.Error()
 	}
@@ -179,10 +183,10 @@ type recoverySummary struct {
 	Groups               []groupRecovery   `json:"groups" table:"-"`
 }
 
-func summarizeRecoveries(archive *admin.Admin, results []recovery.Result) (recoverySummary, error) {
+func summarizeRecoveries(archive *admin.Admin, results []recovery.Result, previews revocationPreviews) (recoverySummary, error) {
 	summary := recoverySummary{UnreachableWitnesses: []protocol.PeerID{}, Groups: []groupRecovery{}}
 	for _, result := range results {
-		row, err := newGroupRecovery(archive, result)
+		row, err := newGroupRecovery(archive, result, previews)
 		switch {
 		case err != nil:
 			return summary, err
@@ -203,8 +207,8 @@ func summarizeRecoveries(archive *admin.Admin, results []recovery.Result) (recov
 	return summary, nil
 }
 
-func (a *application) printRecoverySummary(archive *admin.Admin, results []recovery.Result) error {
-	summary, err := summarizeRecoveries(archive, results)
+func (a *application) printRecoverySummary(archive *admin.Admin, results []recovery.Result, previews revocationPreviews) error {
+	summary, err := summarizeRecoveries(archive, results, previews)
 	if err != nil {
 		return err
 	}

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
 	"custody/internal/core/recovery"
+	"custody/internal/operator/admin"
 	"custody/internal/protocol"
 )
 
@@ -14,13 +16,59 @@ type recoveryChoice struct {
 	Effect  string            `json:"effect"`
 	Peers   []protocol.PeerID `json:"peers"`
 	// DocumentCount documents are recorded on Peers, which may also hold some that have no record.
+	// A revocation affects every group, so its count covers the archive. The other choices affect and count one group.
 	DocumentCount int64 `json:"document_count"`
+	// UncountedGroupCount other groups have no majority or are recovering, so DocumentCount may lack their documents.
+	UncountedGroupCount int `json:"uncounted_group_count"`
 }
 
-func listRecoveryChoices(result recovery.Result) []recoveryChoice {
+// revocationPreviews has what the revocation of each peer that a recovery waits for would give up.
+type revocationPreviews map[protocol.PeerID]admin.RevocationPreview
+
+func hasRecoveryChoices(result recovery.Result) bool {
+	return result.Err == nil && !result.IsFinished && !result.IsDryRun
+}
+
+// previewAwaitedPeers asks each group once, however many results there are.
+func previewAwaitedPeers(ctx context.Context, archive *admin.Admin, results []recovery.Result) (revocationPreviews, error) {
+	var awaited []protocol.PeerID
+	for _, result := range results {
+		if hasRecoveryChoices(result) {
+			awaited = append(awaited, result.UnreachablePeers...)
+		}
+	}
+	previews, err := archive.PreviewRevocations(ctx, awaited, admin.PreviewCounts)
+	if err != nil {
+		return nil, fmt.Errorf("the recovery has run, but counting the documents of the peers that it waits for failed, so repeat the command: %w", err)
+	}
+	previewsByPeer := revocationPreviews{}
+	for _, preview := range previews {
+		previewsByPeer[preview.ID] = preview
+	}
+	return previewsByPeer, nil
+}
+
+// newRevocationChoice requires that result has unreachable peers.
+func newRevocationChoice(result recovery.Result, previews revocationPreviews) recoveryChoice {
+	choice := recoveryChoice{Command: "custody revoke ID --force", Effect: "gives up for good, in every group,", Peers: result.UnreachablePeers}
+	for _, peer := range choice.Peers {
+		choice.DocumentCount += previews[peer].DocumentCount
+	}
+	for _, group := range previews[choice.Peers[0]].IncompleteGroups {
+		if group != result.Group {
+			choice.UncountedGroupCount++
+		}
+	}
+	return choice
+}
+
+func listRecoveryChoices(result recovery.Result, previews revocationPreviews) []recoveryChoice {
 	choices, unasked := []recoveryChoice{}, result.UnreachablePeers
-	if result.Err != nil || result.IsFinished || result.IsDryRun {
+	if !hasRecoveryChoices(result) {
 		return choices
+	}
+	if len(unasked) > 0 {
+		choices = append(choices, newRevocationChoice(result, previews))
 	}
 	addChoice := func(command string, peers []protocol.PeerID, effect string) {
 		choice := recoveryChoice{Command: command, Effect: effect, Peers: peers}
@@ -32,7 +80,6 @@ func listRecoveryChoices(result recovery.Result) []recoveryChoice {
 		}
 	}
 	command := fmt.Sprintf("custody recover-group %d", result.Group)
-	addChoice("custody revoke ID --force", unasked, "gives up for good")
 	if !result.IsOpen {
 		addChoice(command+" --accept-stale", unasked, "opens the group, which may serve overwritten or deleted versions while it lacks")
 	}
@@ -67,6 +114,9 @@ func (a *application) printRecoveryDetails(row groupRecovery) (err error) {
 	}
 	for _, choice := range row.Choices {
 		printLine("  '%s' %s the peers %v, with %d recorded documents and any unrecorded ones.", choice.Command, choice.Effect, choice.Peers, choice.DocumentCount)
+		if choice.UncountedGroupCount > 0 {
+			printLine("    That is a lower bound: %d other groups have no majority or are recovering.", choice.UncountedGroupCount)
+		}
 	}
 	return err
 }

@@ -158,14 +158,14 @@ func previewRevoke(ctx context.Context, app *application, archive *admin.Admin, 
 			return err
 		}
 	}
-	previews, err := archive.PreviewRevocations(ctx, ids)
+	previews, err := archive.PreviewRevocations(ctx, ids, admin.PreviewNames)
 	if err != nil {
 		return err
 	}
 	for _, preview := range previews {
 		copies := slices.Concat(preview.Documents, preview.KeptCopies)
 		err = app.printResult(preview, "Would revoke %s %s, with %d documents and %d kept copies.",
-			cmp.Or(preview.Role, "the unknown ID"), strings.TrimSpace(preview.ID.String()+" "+preview.Name), len(preview.Documents), len(preview.KeptCopies))
+			cmp.Or(preview.Role, "the unknown ID"), strings.TrimSpace(preview.ID.String()+" "+preview.Name), preview.DocumentCount, preview.KeptCopyCount)
 		for index := 0; err == nil && !app.isJSON && index < len(copies); index++ {
 			err = app.printLine("  %s", cmp.Or(copies[index].Name, copies[index].ID))
 		}

@@ -11,30 +11,48 @@ import (
 	"custody/internal/protocol"
 )
 
-// RevocationPreview is what the forced revocation of one ID would give up.
+// RevocationPreview is what the forced revocation of one ID would give up, in all groups.
 type RevocationPreview struct {
 	Revocation
-	Documents  []RecordedCopy `json:"documents"`
-	KeptCopies []RecordedCopy `json:"kept_copies"`
+	heldCopies
 	// IncompleteGroups have no majority or are recovering, so a peer may hold further documents of them.
 	IncompleteGroups []protocol.GroupID `json:"incomplete_groups"`
 }
 
+// heldCopies describes the copies that the groups record on one peer. Bucket markers are no documents, and are omitted.
+type heldCopies struct {
+	DocumentCount int64          `json:"document_count"`
+	KeptCopyCount int64          `json:"kept_copy_count"`
+	Documents     []RecordedCopy `json:"documents"`
+	KeptCopies    []RecordedCopy `json:"kept_copies"`
+}
+
+// PreviewDetail selects how much PreviewRevocations reads.
+type PreviewDetail uint8
+
+// The values of PreviewDetail.
+const (
+	PreviewCounts PreviewDetail = iota // Documents and KeptCopies may be incomplete. The cost does not grow with the number of documents.
+	PreviewNames                       // Documents and KeptCopies list every counted copy, ordered by name.
+)
+
 // PreviewRevocations changes nothing. Its results are in ID order.
-func (a *Admin) PreviewRevocations(ctx context.Context, ids []protocol.PeerID) ([]RevocationPreview, error) {
+func (a *Admin) PreviewRevocations(ctx context.Context, ids []protocol.PeerID, detail PreviewDetail) ([]RevocationPreview, error) {
 	ids = sortIDs(ids)
 	revocations, err := a.describeRevocations(ids)
 	if err = cmp.Or(a.checkAdministrator(), err); err != nil || len(ids) == 0 {
 		return nil, err
 	}
 	var mutex sync.Mutex
-	var documents, keptCopies []RecordedCopy
-	incompleteGroups := []protocol.GroupID{}
+	heldByPeer, incompleteGroups := map[protocol.PeerID]heldCopies{}, []protocol.GroupID{}
 	err = concurrency.VisitItems(ctx, a.GetArchive().ListGroupIDs(), limitToCores(groupConcurrency), func(ctx context.Context, _ int, group protocol.GroupID) error {
-		current, kept, isComplete, err := a.listHeldCopies(ctx, group, ids)
+		heldInGroup, isComplete, err := a.findHeldCopies(ctx, group, ids, detail)
 		mutex.Lock()
 		defer mutex.Unlock()
-		if documents, keptCopies = append(documents, current...), append(keptCopies, kept...); !isComplete {
+		for id, held := range heldInGroup {
+			heldByPeer[id] = heldByPeer[id].addCopies(*held)
+		}
+		if !isComplete {
 			incompleteGroups = append(incompleteGroups, group)
 		}
 		if protocol.GetCode(err) == protocol.CodeNoMajority {
@@ -43,42 +61,65 @@ func (a *Admin) PreviewRevocations(ctx context.Context, ids []protocol.PeerID) (
 		return err
 	})
 	slices.Sort(incompleteGroups)
-	previews, documentsByIndex, keptByIndex := make([]RevocationPreview, len(ids)), splitByHolder(documents, ids), splitByHolder(keptCopies, ids)
+	previews := make([]RevocationPreview, len(ids))
 	for index, revocation := range revocations {
-		previews[index] = RevocationPreview{revocation, documentsByIndex[index], keptByIndex[index], incompleteGroups}
+		held := heldByPeer[revocation.ID]
+		held.Documents, held.KeptCopies = sortByName(held.Documents), sortByName(held.KeptCopies)
+		previews[index] = RevocationPreview{revocation, held, incompleteGroups}
 	}
 	return previews, err
 }
 
-// splitByHolder returns the copies of each of the sorted holders, ordered by name.
-func splitByHolder(copies []RecordedCopy, holders []protocol.PeerID) [][]RecordedCopy {
-	slices.SortFunc(copies, func(left, right RecordedCopy) int { return cmp.Compare(left.Name, right.Name) })
-	lists := slices.Repeat([][]RecordedCopy{{}}, len(holders))
-	for _, held := range copies {
-		index, _ := slices.BinarySearch(holders, held.Holder)
-		lists[index] = append(lists[index], held)
+func (h heldCopies) addCopies(other heldCopies) heldCopies {
+	return heldCopies{
+		DocumentCount: h.DocumentCount + other.DocumentCount, KeptCopyCount: h.KeptCopyCount + other.KeptCopyCount,
+		Documents: append(h.Documents, other.Documents...), KeptCopies: append(h.KeptCopies, other.KeptCopies...),
 	}
-	return lists
 }
 
-// listHeldCopies returns the copies of documents that a group records on the sorted holders.
-func (a *Admin) listHeldCopies(ctx context.Context, group protocol.GroupID, holders []protocol.PeerID) (current, kept []RecordedCopy, isComplete bool, err error) {
+// sortByName never returns nil, so that JSON shows an empty list.
+func sortByName(copies []RecordedCopy) []RecordedCopy {
+	slices.SortFunc(copies, func(left, right RecordedCopy) int { return cmp.Compare(left.Name, right.Name) })
+	return append([]RecordedCopy{}, copies...)
+}
+
+// findHeldCopies returns the copies that one group records on the sorted holders.
+func (a *Admin) findHeldCopies(
+	ctx context.Context, group protocol.GroupID, holders []protocol.PeerID, detail PreviewDetail,
+) (heldByPeer map[protocol.PeerID]*heldCopies, isComplete bool, err error) {
 	_, status, err := a.GetGroupStatus(ctx, group, protocol.GetGroupStatus{IncludeHolders: true})
 	if err != nil {
-		return nil, nil, false, err
+		return nil, false, err
+	}
+	heldByPeer = map[protocol.PeerID]*heldCopies{}
+	getHeldCopies := func(holder protocol.PeerID) *heldCopies {
+		heldByPeer[holder] = cmp.Or(heldByPeer[holder], &heldCopies{})
+		return heldByPeer[holder]
 	}
 	isSelected := func(holder protocol.PeerID) bool { return containsID(holders, holder) }
-	var query protocol.ListRecords
 	loads := slices.DeleteFunc(status.Holders, func(load protocol.HolderLoad) bool { return !isSelected(load.Holder) })
-	if len(loads) == 1 {
-		query.Holder = loads[0].Holder
-	}
-	if len(loads) > 0 {
-		current, err = a.listRecordedCopies(ctx, group, query, isSelected)
+	var current, kept []RecordedCopy
+	switch {
+	case detail == PreviewCounts && group != markerGroup: // The loads of markerGroup include its markers, so only its records tell.
+		for _, load := range loads {
+			getHeldCopies(load.Holder).DocumentCount = load.ObjectCount
+		}
+	case len(loads) == 1:
+		current, err = a.listRecordedCopies(ctx, group, protocol.ListRecords{Holder: loads[0].Holder}, isSelected)
+	case len(loads) > 1:
+		current, err = a.listRecordedCopies(ctx, group, protocol.ListRecords{}, isSelected)
 	}
 	if err == nil && slices.ContainsFunc(status.KeptHolders, isSelected) {
 		kept, err = a.listRecordedCopies(ctx, group, protocol.ListRecords{ListsKept: true}, isSelected)
 	}
-	isMarker := func(held RecordedCopy) bool { return sealing.IsBucketMarker(held.ref.Object) }
-	return slices.DeleteFunc(current, isMarker), slices.DeleteFunc(kept, isMarker), err == nil && !status.Recovering, err
+	isMarker := func(recorded RecordedCopy) bool { return sealing.IsBucketMarker(recorded.ref.Object) }
+	for _, recorded := range slices.DeleteFunc(current, isMarker) {
+		held := getHeldCopies(recorded.Holder)
+		held.DocumentCount, held.Documents = held.DocumentCount+1, append(held.Documents, recorded)
+	}
+	for _, recorded := range slices.DeleteFunc(kept, isMarker) {
+		held := getHeldCopies(recorded.Holder)
+		held.KeptCopyCount, held.KeptCopies = held.KeptCopyCount+1, append(held.KeptCopies, recorded)
+	}
+	return heldByPeer, err == nil && !status.Recovering, err
 }

@@ -110,3 +110,24 @@ func TestSalvageOfUnreadableCopyKeepsTheLastReadableVersion(t *testing.T) {
 	cluster.RunCommand("get", "papers/0", "-").ExpectExitCode(4)
 	expectOrphanedCopy(t, cluster, stale, first)
 }
+
+func TestRecoverGroupCountsTheDocumentsOfEveryGroupForARevocation(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 16, GroupCount: 4, PausesRotation: true})
+	documents := testcluster.GenerateDocuments("papers", 40, 1000)
+	cluster.PutDocuments(documents)
+	witnesses := cluster.GetWitnesses(0)
+	var holder *testcluster.Peer
+	for _, name := range documents.ListNames() {
+		if record := cluster.StatDocument(name); record.Group != 0 && !slices.Contains(witnesses, cluster.GetPeer(record.Holder)) {
+			holder = cluster.GetPeer(record.Holder)
+		}
+	}
+	holder.Kill()
+	harness.DestroyPeers(cluster, witnesses[1:]...)
+	choice := harness.RunReportCommand[recoveryOutput](t, cluster, 4, "recover-group", "0", "--accept-lost-writes").Choices[0]
+	preview := harness.RunReportCommand[admin.RevocationPreview](t, cluster, 0, "revoke", holder.ID.String(), "--dry-run")
+	if expected := len(preview.Documents); expected == 0 || choice.DocumentCount != expected {
+		t.Errorf("%q gives up %d documents, expected the %d of the dry run", choice.Command, choice.DocumentCount, expected)
+	}
+}
