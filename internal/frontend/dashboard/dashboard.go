@@ -78,7 +78,7 @@ func newHandler(ctx context.Context, config Config) (http.Handler, error) {
 
 func newAPI(surveys *poller, catalog Catalog) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/api/overview", serveView(surveys, func(_ *http.Request, s *snapshot) (overview, error) { return s.overview, nil }))
+	mux.Handle("/api/overview", serveView(surveys, func(_ *http.Request, s *snapshot) (overview, error) { return s.getOverview(surveys.surveyor), nil }))
 	mux.Handle("/api/evacuations", serveTable(surveys, func(s *snapshot) []evacuationRow { return s.listEvacuations(surveys.surveyor) }))
 	mux.Handle("/api/stranded", serveTable(surveys, func(s *snapshot) []*admin.Peer { return s.impairedHolders }))
 	mux.Handle("/api/groups", serveTable(surveys, func(s *snapshot) []*admin.Group { return s.impairedGroups }))

@@ -201,3 +201,33 @@ func TestEmptyReportOfASilentPeerNeedsEveryGroup(t *testing.T) {
 		t.Errorf("EmptyAt is %s beside a group without a majority, expected zero", row.EmptyAt)
 	}
 }
+
+// evacuatedSurveyor reports one peer in danger whose disk was empty.
+type evacuatedSurveyor struct {
+	countingSurveyor
+	isReportOutdated atomic.Bool
+}
+
+func (*evacuatedSurveyor) SurveyArchive(context.Context) (*admin.Survey, error) {
+	survey := &admin.Survey{Peers: []admin.Peer{{ID: 1, State: admin.StateDanger, HasReportedDanger: true, IsReachable: true, IsEmpty: true}}}
+	survey.AddVerdict()
+	return survey, nil
+}
+
+func (s *evacuatedSurveyor) IsReportCurrent(admin.ReportBasis) bool {
+	return !s.isReportOutdated.Load()
+}
+
+func TestVerdictWithdrawsAnOutdatedReportOfAnEmptyDisk(t *testing.T) {
+	surveyor := &evacuatedSurveyor{}
+	handler := newTestHandler(t, surveyor)
+	for _, step := range []struct {
+		isOutdated bool
+		expected   string
+	}{{false, "disk empty"}, {true, "disk not checked"}} {
+		surveyor.isReportOutdated.Store(step.isOutdated)
+		if body := sendRequest(handler, "http://localhost/api/overview", testToken).Body.String(); !strings.Contains(body, step.expected) {
+			t.Errorf("with isOutdated = %t the overview is %s, expected %q", step.isOutdated, body, step.expected)
+		}
+	}
+}

@@ -54,7 +54,8 @@ func (s *snapshot) collectMetrics(output chan<- prometheus.Metric) {
 	addGauge("unreachable_peers", "Peers that did not answer.", float64(status.UnreachablePeerCount))
 	addGauge("evacuating_peers", "Peers that are in danger, alerted or leaving.", float64(status.EvacuatingPeerCount))
 	addGauge("peers_in_danger", "Peers whose volunteers have reported danger.", float64(status.DangerPeerCount))
-	for _, finding := range append([]health.Finding{s.verdict.Finding}, s.verdict.OtherFindings...) {
+	verdict := s.survey.Status.Verdict // The verdict of the overview is replaced once the survey is stale.
+	for _, finding := range append([]health.Finding{verdict.Finding}, verdict.OtherFindings...) {
 		addSeries("finding", "1 for each finding of the verdict.", 1, prometheus.Labels{"code": string(finding.Code), "level": string(finding.Level)})
 	}
 	for _, peer := range s.slowHolders[:min(len(s.slowHolders), maxSlowHolderCount)] {

@@ -23,7 +23,7 @@ const (
 // snapshot is one survey, sorted for display. It is immutable.
 type snapshot struct {
 	overview        overview
-	verdict         health.Verdict // Of the survey, also once it is stale.
+	survey          *admin.Survey
 	slowHolders     []*admin.Peer
 	peers           []*admin.Peer // Unreachable first, then those that accept nothing, then the fullest. Without retired peers.
 	impairedHolders []*admin.Peer // Those with lost or stranded objects.
@@ -66,6 +66,22 @@ func (s *snapshot) listEvacuations(surveyor Surveyor) []evacuationRow {
 	return rows
 }
 
+// getOverview withdraws from the verdict the same reports as listEvacuations does from the table.
+func (s *snapshot) getOverview(surveyor Surveyor) overview {
+	current := s.overview
+	if current.IsStale {
+		return current
+	}
+	isOutdated := map[protocol.PeerID]bool{}
+	for _, row := range s.listEvacuations(surveyor) {
+		if row.IsOutdated {
+			isOutdated[row.ID] = true
+		}
+	}
+	current.Status.Verdict = s.survey.ReviseVerdict(isOutdated)
+	return current
+}
+
 type transferRow struct {
 	*admin.Transfer
 	AgeSeconds float64 `json:"age_seconds"`
@@ -74,7 +90,7 @@ type transferRow struct {
 // newSnapshot also adds survey to history.
 func newSnapshot(survey *admin.Survey, history *trends) *snapshot {
 	epoch := survey.Status.GetEpoch()
-	result := &snapshot{verdict: survey.Status.Verdict, slowHolders: survey.ListSlowHolders(), overview: overview{
+	result := &snapshot{survey: survey, slowHolders: survey.ListSlowHolders(), overview: overview{
 		Status:          survey.Status,
 		EpochSeconds:    epoch.Seconds(),
 		DeadlineSeconds: (epoch + protocol.GracePeriod).Seconds(),

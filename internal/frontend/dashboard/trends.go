@@ -28,6 +28,7 @@ type sample struct {
 type counterReading struct {
 	time               time.Time
 	handoffCount       uint64
+	markerEpochs       admin.MarkerEpochs
 	unresponsiveGroups []protocol.GroupID
 }
 
@@ -69,10 +70,10 @@ func (t *trends) addSample(survey *admin.Survey) []sample {
 	return append([]sample{}, t.samples...)
 }
 
-// addReading returns the handoffs per second. It compares only sums over the same groups,
+// addReading returns the handoffs of documents per second. It compares only sums over the same groups,
 // because a group that answers again adds its whole history to the sum.
 func (t *trends) addReading(survey *admin.Survey) (rate float64, isKnown bool) {
-	reading := counterReading{time: survey.Status.Time, handoffCount: survey.Status.HandoffCount}
+	reading := counterReading{time: survey.Status.Time, handoffCount: survey.Status.HandoffCount, markerEpochs: survey.MarkerEpochs}
 	for _, group := range survey.Groups {
 		if !group.HasMajority {
 			reading.unresponsiveGroups = append(reading.unresponsiveGroups, group.ID)
@@ -89,7 +90,9 @@ func (t *trends) addReading(survey *admin.Survey) (rate float64, isKnown bool) {
 		return 0, false
 	}
 	first := t.readings[0]
-	return float64(reading.handoffCount-first.handoffCount) / reading.time.Sub(first.time).Seconds(), true
+	handoffCount := reading.handoffCount - first.handoffCount
+	handoffCount -= min(reading.markerEpochs.CountHandoffsSince(first.markerEpochs), handoffCount)
+	return float64(handoffCount) / reading.time.Sub(first.time).Seconds(), true
 }
 
 func (r counterReading) isSuccessorOf(previous counterReading) bool {

@@ -2,28 +2,77 @@ package admin
 
 import (
 	"context"
+	"slices"
+	"sync"
+	"time"
 
 	"custody/client"
 	"custody/internal/access/sealing"
 	"custody/internal/protocol"
 )
 
-// subtractBucketMarkers removes the records that are not documents from the counts of sweep. They are the first ones of the first group.
-func (a *Admin) subtractBucketMarkers(ctx context.Context, sweep *groupSweep) {
-	group := sweep.groups[0]
-	if group.ObjectCount == 0 {
-		return
+// markerGroup has the bucket markers, as its first records.
+const markerGroup protocol.GroupID = 0
+
+// MarkerEpochs has the epoch of each bucket marker. While the version of a marker is unchanged, each handoff adds one to its epoch.
+type MarkerEpochs map[MarkerVersion]uint64
+
+// MarkerVersion identifies one version of a bucket marker.
+type MarkerVersion struct {
+	Object  protocol.ObjectID
+	Version protocol.Version
+}
+
+// CountHandoffsSince returns the part of the growth of Status.HandoffCount since an earlier survey that moved no document.
+func (m MarkerEpochs) CountHandoffsSince(earlier MarkerEpochs) (handoffCount uint64) {
+	for marker, epoch := range m {
+		if earlierEpoch, isKnown := earlier[marker]; isKnown && epoch > earlierEpoch {
+			handoffCount += epoch - earlierEpoch
+		}
 	}
+	return handoffCount
+}
+
+// sweepDocuments is sweepPeerUse without the bucket markers in its object counts.
+// It reads the markers at the start of the sweep, when their group is asked too, so that both answers describe the same moment.
+func (a *Admin) sweepDocuments(ctx context.Context) (*groupSweep, MarkerEpochs, error) {
 	maxHoldDuration := a.GetSettings().GetEpoch() + protocol.GracePeriod
-	for page, err := range a.listRecords(ctx, group.ID, protocol.ListRecords{OmitDetails: true, MaxHoldDuration: maxHoldDuration}) {
-		for index := 0; err == nil && index < len(page.Records); index++ {
+	var pages []*protocol.RecordPage
+	var reader sync.WaitGroup
+	reader.Go(func() { pages = a.readMarkerPages(ctx, maxHoldDuration) })
+	sweep, err := a.sweepPeerUse(ctx)
+	reader.Wait()
+	epochs := MarkerEpochs{}
+	if err != nil || !sweep.groups[markerGroup].HasMajority {
+		return sweep, epochs, err
+	}
+	group := sweep.groups[markerGroup]
+	for _, page := range pages {
+		for index := range page.Records {
 			record := &page.Records[index]
-			if !sealing.IsBucketMarker(record.Label.Object) {
-				return
-			}
+			epochs[MarkerVersion{record.Label.Object, record.Label.Version}] = record.Epoch
 			sweep.subtractRecord(record, group, isRecordOverdue(page, index, group.leaderTime, maxHoldDuration))
 		}
 	}
+	return sweep, epochs, nil
+}
+
+// readMarkerPages returns pages that have only markers. After a failure it returns those that it has, and the other markers count as documents.
+func (a *Admin) readMarkerPages(ctx context.Context, maxHoldDuration time.Duration) (pages []*protocol.RecordPage) {
+	// A shallow page has one directory for each bucket in place of its documents, so it is small enough for a slow link.
+	for page, err := range a.listRecords(ctx, markerGroup, protocol.ListRecords{Shallow: true, OmitDetails: true, MaxHoldDuration: maxHoldDuration}) {
+		if err != nil {
+			break
+		}
+		if end := slices.IndexFunc(page.Records, func(record protocol.Record) bool { return !sealing.IsBucketMarker(record.Label.Object) }); end >= 0 {
+			page.Records = page.Records[:end]
+		}
+		pages = append(pages, page)
+		if !sealing.IsBucketMarker(page.Next) {
+			break
+		}
+	}
+	return pages
 }
 
 // subtractRecord keeps each count at or above zero, because the record may have changed since the sweep.

@@ -13,6 +13,8 @@ type Survey struct {
 	Groups    []Group // Indexed by group ID.
 	Peers     []Peer  // In ID order.
 	Transfers []Transfer
+	// MarkerEpochs is needed to tell the handoffs of documents from those of bucket markers.
+	MarkerEpochs MarkerEpochs
 
 	witnessCount  int
 	profileExpiry time.Time
@@ -25,7 +27,7 @@ type Status struct {
 	IsPartial                  bool           `json:"is_partial"` // A group is recovering or has no majority, so object counts are lower bounds.
 	ObjectCount                int64          `json:"object_count"`
 	ByteCount                  int64          `json:"byte_count" table:"size"`
-	HandoffCount               uint64         `json:"handoff_count"` // Cumulative, per object.
+	HandoffCount               uint64         `json:"handoff_count"` // Cumulative, per object. It includes bucket markers.
 	HandoffByteCount           uint64         `json:"handoff_byte_count" table:"size"`
 	OverdueCount               int64          `json:"overdue_count"`  // Past epoch + 60 s, whatever the cause.
 	StrandedCount              int64          `json:"stranded_count"` // Not lost, but on a holder that did not reply.
@@ -137,6 +139,7 @@ type Peer struct {
 	blockedOverdueCount   int64 // See Settings.countBlockedOverdue.
 	reportedCopyCount     int64
 	sentCount             uint64 // Copies handed off during uptime.
+	isReportOutdated      bool   // It has reported an empty disk, but may have accepted objects since.
 	isUnpolled            bool
 	isUplinkMeasured      bool
 	availableByteCount    int64

@@ -58,12 +58,11 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 		return nil, err
 	}
 	var groups *groupSweep
+	var markerEpochs MarkerEpochs
 	var peers []Peer
 	err = concurrency.RunTasks(ctx,
 		func(ctx context.Context) (err error) {
-			if groups, err = a.sweepPeerUse(ctx); err == nil {
-				a.subtractBucketMarkers(ctx, groups)
-			}
+			groups, markerEpochs, err = a.sweepDocuments(ctx)
 			return err
 		},
 		func(ctx context.Context) (err error) {
@@ -80,7 +79,8 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 		return nil, err
 	}
 	survey := &Survey{
-		Status: groups.totals, Groups: groups.groups, Peers: peers, Transfers: groups.transfers, witnessCount: a.GetArchive().WitnessCount, profileExpiry: a.session.GetCertificateExpiry(),
+		Status: groups.totals, Groups: groups.groups, Peers: peers, Transfers: groups.transfers, MarkerEpochs: markerEpochs,
+		witnessCount: a.GetArchive().WitnessCount, profileExpiry: a.session.GetCertificateExpiry(),
 		isRevoked: func(id protocol.PeerID) bool {
 			return readTable(a, func(table *directory.Table) bool { return table.IsRevoked(id) })
 		},
@@ -234,6 +234,7 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentP
 		peer := peers[index]
 		if time.Since(startedAt) >= pollPeriod {
 			peers[index].isUnpolled = peer.Reason == protocol.RefusalNone // A failed poll sets a reason.
+			peers[index].Reason = cmp.Or(peer.Reason, a.getPeerRecord(peer.ID).Fault)
 			return false, nil
 		}
 		if !peer.AbsentSince.IsZero() {

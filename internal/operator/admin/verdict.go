@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"custody/internal/base/health"
+	"custody/internal/protocol"
 )
 
 // expiryWarningPeriod is how long before a certificate expires the status warns about it.
@@ -42,16 +43,33 @@ var warningRules = []verdictRule{findExpiringPeers, findExpiringProfile, findUnp
 // AddVerdict derives Status.Verdict, Status.Warnings and the Outage of each group from the other fields.
 func (s *Survey) AddVerdict() {
 	s.addOutages()
-	var findings []health.Finding
-	for _, rule := range verdictRules {
-		findings = append(findings, rule(s))
-	}
-	s.Status.Verdict = health.NewVerdict("the archive is healthy: every group and holder answers, and no document is known to be lost", findings)
+	s.Status.Verdict = s.deriveVerdict()
 	for _, rule := range warningRules {
 		if finding := rule(s); finding != (health.Finding{}) {
 			s.Status.Warnings = append(s.Status.Warnings, finding.Summary+": "+finding.NextStep)
 		}
 	}
+}
+
+func (s *Survey) deriveVerdict() health.Verdict {
+	var findings []health.Finding
+	for _, rule := range verdictRules {
+		findings = append(findings, rule(s))
+	}
+	return health.NewVerdict("the archive is healthy: every group and holder answers, and no document is known to be lost", findings)
+}
+
+// ReviseVerdict returns the verdict without the reports of an empty disk that the peers in isOutdated have made. It does not modify s.
+func (s *Survey) ReviseVerdict(isOutdated map[protocol.PeerID]bool) health.Verdict {
+	if len(isOutdated) == 0 {
+		return s.Status.Verdict
+	}
+	revised := *s
+	revised.Peers = slices.Clone(s.Peers)
+	for _, peer := range revised.listPeers(func(peer *Peer) bool { return isOutdated[peer.ID] }) {
+		peer.IsEmpty, peer.isReportOutdated = false, true
+	}
+	return revised.deriveVerdict()
 }
 
 // reportCount returns the zero Finding if count is 0. The only verb of summary receives the count and its noun.
@@ -96,11 +114,16 @@ func findAlertedPeers(s *Survey) health.Finding {
 
 // appendPeersInDanger adds the peers with the latest reports to the summary of finding.
 func appendPeersInDanger(finding health.Finding, peers []*Peer) health.Finding {
-	const maxNamedCount = 5
 	slices.SortStableFunc(peers, func(left, right *Peer) int { return right.DangerSince.Compare(left.DangerSince) })
+	return appendPeers(finding, peers, (*Peer).describeDanger)
+}
+
+// appendPeers adds the descriptions of the first peers to the summary of finding.
+func appendPeers(finding health.Finding, peers []*Peer, describe func(*Peer) string) health.Finding {
+	const maxNamedCount = 5 // More would not fit the headline of the dashboard.
 	var descriptions []string
 	for _, peer := range peers[:min(len(peers), maxNamedCount)] {
-		descriptions = append(descriptions, peer.describeDanger())
+		descriptions = append(descriptions, describe(peer))
 	}
 	if len(peers) > maxNamedCount {
 		descriptions = append(descriptions, fmt.Sprintf("%d more in 'custody peers'", len(peers)-maxNamedCount))
@@ -122,7 +145,7 @@ func (p *Peer) describeDanger() string {
 	switch {
 	case p.IsEmpty:
 		return description + ", disk empty"
-	case p.IsReachable:
+	case p.IsReachable && !p.isReportOutdated:
 		return description + ", disk not empty"
 	case !p.AbsentSince.IsZero():
 		return description + ", absent since " + p.AbsentSince.UTC().Format(time.RFC3339)
@@ -219,10 +242,11 @@ func findSlowHolders(s *Survey) health.Finding {
 }
 
 func findFaultyPeers(s *Survey) health.Finding {
-	count := countMatches(s.Peers, func(peer *Peer) bool { return peer.Reason.DescribeFault() != "" })
-	return reportCount(count, "peer", health.LevelWarning, "peers_faulty",
+	peers := s.listPeers(func(peer *Peer) bool { return peer.Reason.DescribeFault() != "" })
+	finding := reportCount(len(peers), "peer", health.LevelWarning, "peers_faulty",
 		"a disk or network fault keeps %s from accepting documents",
 		"read the reason in 'custody peers', and ask each volunteer to run 'custody doctor'")
+	return appendPeers(finding, peers, func(peer *Peer) string { return fmt.Sprintf("%s (%s)", peer.ID, peer.Reason) })
 }
 
 // findDegradedGroups omits a group that can lose another witness, because under churn some group always lacks one.

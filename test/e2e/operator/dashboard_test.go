@@ -270,3 +270,36 @@ func TestDashboardExplainsLookupsAndAPeerThatEmptiedUnobserved(t *testing.T) {
 	page.waitForText("#object-summary", "Not a valid name")
 	page.saveScreenshot("danger")
 }
+
+func TestDashboardAcceptsItsURLAsTheToken(t *testing.T) {
+	t.Parallel()
+	page, _ := openLargeArchive(t)
+	page.submitForm("#token-form", "http://127.0.0.1:7098/#token="+url.QueryEscape(dashboardToken))
+	page.waitForText("#object-count", "40,000,000")
+}
+
+func TestDashboardKeepsTheFocusOnTheLastPage(t *testing.T) {
+	t.Parallel()
+	page, _ := openLargeArchive(t)
+	page.submitForm("#token-form", dashboardToken)
+	page.waitForText("#peers .pager", "1 of 2,000")
+	page.runActions(chromedp.SendKeys(chromedp.CSS("#peers input"), "town-777"))
+	page.waitForText("#peers .pager", "1 of 2‹")
+	const nextButton = `#peers button[aria-label="Next page"]`
+	page.runActions(chromedp.SendKeys(chromedp.CSS(nextButton), "\r"))
+	page.waitForText("#peers .pager", "2 of 2‹")
+	// Chromium removes the focus from a disabled button only when it next renders the page.
+	page.waitForExpression(`(requestAnimationFrame(() => requestAnimationFrame(() => window.hasRendered = true)), window.hasRendered)`)
+	page.waitForExpression(fmt.Sprintf("document.activeElement === document.querySelector(%q)", nextButton))
+}
+
+func TestDashboardOmitsBucketMarkersFromTheHandoffRate(t *testing.T) {
+	t.Parallel()
+	cluster, page := startDashboard(t, testcluster.Options{})
+	const bucketCount = 5
+	for index := range bucketCount {
+		testassert.RequireNoError(t, cluster.Client.CreateBucket(t.Context(), fmt.Sprint("bucket-", index)))
+	}
+	cluster.WaitForSurvey("each marker has moved three times", func(survey *admin.Survey) bool { return survey.Status.HandoffCount >= 3*bucketCount })
+	page.waitForExpression(`parseFloat(document.getElementById("handoff-rate").textContent) === 0`)
+}

@@ -156,8 +156,9 @@ class PagedTable {
     this.note.textContent = (page.is_partial && partialText) || (this.table.hidden ? emptyText : note);
     this.pager.hidden = page.page_count <= 1;
     this.pageLabel.textContent = `${formatCount(page.page_index + 1)} of ${formatCount(page.page_count)}`;
-    this.previousButton.disabled = page.page_index === 0;
-    this.nextButton.disabled = page.page_index + 1 >= page.page_count;
+    // A button with the attribute "disabled" would lose the keyboard focus. The server limits the page index.
+    this.previousButton.ariaDisabled = page.page_index === 0;
+    this.nextButton.ariaDisabled = page.page_index + 1 >= page.page_count;
   }
 }
 

@@ -21,9 +21,11 @@ export function rejectToken(token) {
 // showRejection reads its message from session storage, because a rejection can reload the page.
 const showRejection = () => setText("token-error", sessionStorage.getItem("token-error") ?? "");
 
+const findTokenInURL = (url) => new URLSearchParams(url.hash.slice(1) || url.search).get("token");
+
 // readTokenFromURL moves the token from the URL to session storage.
 function readTokenFromURL() {
-  const token = new URLSearchParams(location.hash.slice(1) || location.search).get("token");
+  const token = findTokenInURL(location);
   if (!token) return;
   saveToken(token);
   history.replaceState(null, "", location.pathname);
@@ -31,7 +33,9 @@ function readTokenFromURL() {
 
 getElement("token-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  saveToken(getElement("token").value.trim());
+  // The command prints the token only as a part of a URL, so users paste either.
+  const text = getElement("token").value.trim();
+  saveToken((URL.canParse(text) && findTokenInURL(new URL(text))) || text);
   event.target.reset();
 });
 addEventListener("hashchange", readTokenFromURL);
