@@ -1,0 +1,137 @@
+package parity
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"custody/internal/protocol"
+	"custody/test/testassert"
+)
+
+// fixture is a stripe with all its shards.
+type fixture struct {
+	Stripe
+	sealed map[Slot][]byte
+	shards map[Shard][]byte
+	random *rand.Rand
+}
+
+// newFixture encodes members of the given sizes in random slots, with fillers if they are too few.
+func newFixture(t testing.TB, seed byte, sizes ...int) *fixture {
+	t.Helper()
+	generator := rand.NewChaCha8([32]byte{seed})
+	f := &fixture{sealed: map[Slot][]byte{}, shards: map[Shard][]byte{}, random: rand.New(generator)}
+	f.Length, f.ParityDigests = int64(slices.Max(sizes)), map[Slot]protocol.Digest{}
+	var members []Shard
+	for index, slot := range f.random.Perm(SlotCount)[:max(MinColumnCount, len(sizes))] {
+		column := NewFiller(Slot(slot), new(MemberKey))
+		_, _ = generator.Read(column.Key[:])
+		if index < len(sizes) {
+			sealed := make([]byte, sizes[index])
+			_, _ = generator.Read(sealed)
+			f.sealed[column.Slot], column.Size, column.Digest = sealed, int64(len(sealed)), sha256.Sum256(sealed)
+			members = append(members, Shard{Slot: column.Slot})
+			f.shards[Shard{Slot: column.Slot}] = testassert.RequireValue(io.ReadAll(NewColumnReader(column.Key, bytes.NewReader(sealed), column.Size, 0, f.Length)))
+		}
+		f.Columns = append(f.Columns, column)
+	}
+	slices.SortFunc(f.Columns, func(left, right Column) int { return int(left.Slot) - int(right.Slot) })
+	rows, err := f.deriveShards(members, listParityRows())
+	testassert.RequireNoError(t, err)
+	for slot, row := range rows {
+		f.shards[Shard{Slot(slot), true}], f.ParityDigests[Slot(slot)] = row, sha256.Sum256(row)
+	}
+	for index, column := range f.Columns {
+		if column.isKnownFiller() {
+			f.Columns[index].Key = nil
+		}
+	}
+	return f
+}
+
+func listParityRows() (rows []Shard) {
+	for slot := range Slot(SlotCount) {
+		rows = append(rows, Shard{slot, true})
+	}
+	return rows
+}
+
+// listShards returns the columns that have a key, and then every parity row.
+func (f *fixture) listShards() (shards []Shard) {
+	for _, column := range f.Columns {
+		if column.Key != nil {
+			shards = append(shards, Shard{Slot: column.Slot})
+		}
+	}
+	return append(shards, listParityRows()...)
+}
+
+// chooseSources returns as many random shards as the stripe has columns, and all the others.
+func (f *fixture) chooseSources() (sources, others []Shard) {
+	shards := f.listShards()
+	f.random.Shuffle(len(shards), func(left, right int) { shards[left], shards[right] = shards[right], shards[left] })
+	return shards[:len(f.Columns)], shards[len(f.Columns):]
+}
+
+func (f *fixture) openSources(shards []Shard, offset int64) (sources []Source) {
+	for _, shard := range shards {
+		sources = append(sources, Source{shard, bytes.NewReader(f.shards[shard][min(offset, int64(len(f.shards[shard]))):])})
+	}
+	return sources
+}
+
+// getContents returns what an Output of shard must receive.
+func (f *fixture) getContents(shard Shard) []byte {
+	if shard.IsParity {
+		return f.shards[shard]
+	}
+	return f.sealed[shard.Slot]
+}
+
+// deriveShards also panics if Derive returns a digest that is not that of its output.
+func (f *fixture) deriveShards(sources, targets []Shard) (contents [][]byte, err error) {
+	buffers := make([]bytes.Buffer, len(targets))
+	var outputs []Output
+	for index, target := range targets {
+		outputs = append(outputs, Output{target, &buffers[index]})
+	}
+	digests, err := Derive(&f.Stripe, f.openSources(sources, 0), outputs)
+	for index, digest := range digests {
+		contents = append(contents, buffers[index].Bytes())
+		if digest != sha256.Sum256(contents[index]) {
+			panic("the returned digest of " + targets[index].String() + " differs from that of its bytes")
+		}
+	}
+	return contents, err
+}
+
+func (f *fixture) expectDerivation(t *testing.T, sources, targets []Shard) {
+	t.Helper()
+	contents, err := f.deriveShards(sources, targets)
+	testassert.RequireNoError(t, err)
+	for index, target := range targets {
+		if !bytes.Equal(contents[index], f.getContents(target)) {
+			t.Fatalf("%s from sources %v differs from the original", target, sources)
+		}
+	}
+}
+
+// readMember decodes a range with no key but that of the member in slot.
+func (f *fixture) readMember(slot Slot, sources []Shard, offset, length int64) ([]byte, error) {
+	stripe := Stripe{Length: f.Length}
+	for _, column := range f.Columns {
+		if column.Slot != slot {
+			column = Column{Slot: column.Slot}
+		}
+		stripe.Columns = append(stripe.Columns, column)
+	}
+	reader, err := NewMemberReader(&stripe, slot, f.openSources(sources, offset), offset, length)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(reader)
+}

@@ -1,0 +1,132 @@
+// Package parity computes Reed-Solomon parity across several documents, and decodes a document whose copy is unavailable.
+//
+// A stripe has SlotCount slots. Each of its MinColumnCount to MaxColumnCount columns occupies one slot, and every slot
+// also has a parity row. Columns and parity rows are the stripe's shards, and all have the stripe's length.
+// With k columns, any k distinct shards determine all others. Byte i of a shard depends only on byte i of the other
+// shards, so a byte range decodes from the same range of its sources.
+//
+// A column is a member's sealed bytes, padded with zeros and encrypted under that member's key. Parity over the sealed
+// bytes themselves would expose the tail of the longest member, and would expose a deleted member for as long as the
+// parity exists. Erasing the key turns a column into noise, which still counts as one unknown of the code.
+//
+// The stored format is:
+//
+//	column      AES-256-CTR of the padded sealed bytes; the counter starts at 0
+//	parity row  the sum over the columns c of column c / ((k + slot) XOR c), in GF(2^8) with the polynomial 0x11D;
+//	            c counts the columns from 0 in slot order
+package parity
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+const (
+	// SlotCount is the number of slots of a stripe, one for each placement class.
+	SlotCount = 16
+	// MaxColumnCount leaves half of the slots to parity, so a full stripe survives the loss of any 8 shards.
+	MaxColumnCount = 8
+	// MinColumnCount keeps a parity object from being a copy: decoding a member always needs this many shards.
+	// A stripe with fewer members has filler columns.
+	MinColumnCount = 4
+)
+
+// Slot is a position in a stripe, below SlotCount.
+type Slot uint8
+
+// Shard names the column or the parity row of a slot.
+type Shard struct {
+	Slot     Slot
+	IsParity bool
+}
+
+func (s Shard) String() string {
+	if s.IsParity {
+		return fmt.Sprintf("parity row %d", s.Slot)
+	}
+	return fmt.Sprintf("column %d", s.Slot)
+}
+
+// Column describes the contents of one column.
+type Column struct {
+	Slot Slot
+	// Key is nil if it has been erased, or if the caller may not read this member. The other fields are then ignored.
+	Key    *MemberKey
+	Size   int64           // Of the sealed bytes. It is 0 for a filler.
+	Digest protocol.Digest // Of the sealed bytes.
+}
+
+// NewFiller returns a column without a member. Its key must be erased once the stripe's first parity has committed.
+// Until then the key makes each attempt produce the same parity, so that rows of two attempts never disagree.
+func NewFiller(slot Slot, key *MemberKey) Column {
+	return Column{Slot: slot, Key: key, Digest: sha256.Sum256(nil)}
+}
+
+func (c Column) isKnownFiller() bool { return c.Key != nil && c.Size == 0 }
+
+// Stripe is what a caller knows about one stripe. Its Length and the slots of its Columns never change.
+type Stripe struct {
+	Length  int64    // Of each shard, in bytes.
+	Columns []Column // In ascending slot order.
+	// ParityDigests has the digest of each parity row that has been computed before.
+	ParityDigests map[Slot]protocol.Digest
+}
+
+func (s *Stripe) validateLayout() error {
+	if count := len(s.Columns); count < MinColumnCount || count > MaxColumnCount {
+		return newInvalidError("the stripe has %d columns, expected %d to %d", count, MinColumnCount, MaxColumnCount)
+	}
+	if s.Length <= 0 || s.Length > protocol.MaxObjectSize {
+		return newInvalidError("the stripe has length %d, expected 1 to %d", s.Length, protocol.MaxObjectSize)
+	}
+	for index, column := range s.Columns {
+		if column.Slot >= SlotCount || index > 0 && column.Slot <= s.Columns[index-1].Slot {
+			return newInvalidError("column index %d has slot %d, expected ascending slots below %d", index, column.Slot, SlotCount)
+		}
+		if column.Key != nil && (column.Size < 0 || column.Size > s.Length) {
+			return newInvalidError("column %d has size %d, expected 0 to the stripe's length of %d", column.Slot, column.Size, s.Length)
+		}
+	}
+	return nil
+}
+
+// findRow returns the index of shard in the code's matrix, whose columns precede its parity rows.
+func (s *Stripe) findRow(shard Shard) (int, error) {
+	if shard.IsParity && shard.Slot < SlotCount {
+		return len(s.Columns) + int(shard.Slot), nil
+	}
+	index := slices.IndexFunc(s.Columns, func(column Column) bool { return column.Slot == shard.Slot })
+	if index < 0 {
+		return 0, newInvalidError("the stripe has no %s", shard)
+	}
+	return index, nil
+}
+
+// findKeyedColumn returns the column of slot, which must have its key.
+func (s *Stripe) findKeyedColumn(slot Slot) (Column, error) {
+	index, err := s.findRow(Shard{Slot: slot})
+	if err != nil {
+		return Column{}, err
+	}
+	if s.Columns[index].Key == nil {
+		return Column{}, newInvalidError("column %d has no key", slot)
+	}
+	return s.Columns[index], nil
+}
+
+// SourceError reports a source that failed, ended early or has the wrong bytes. Another choice of sources may succeed.
+type SourceError struct {
+	Shard Shard
+	Err   error
+}
+
+func (e *SourceError) Error() string { return fmt.Sprintf("source %s: %v", e.Shard, e.Err) }
+
+func (e *SourceError) Unwrap() error { return e.Err }
+
+func newInvalidError(format string, arguments ...any) error {
+	return protocol.NewError(protocol.CodeInvalid, format, arguments...)
+}
