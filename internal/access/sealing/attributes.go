@@ -48,20 +48,36 @@ func (k *Keys) SealAttributes(id protocol.ObjectID, attributes *Attributes) ([]b
 	if modifiedAt := attributes.ModifiedAt; modifiedAt.Before(minModifiedAt) || modifiedAt.After(maxModifiedAt) {
 		return nil, protocol.NewError(protocol.CodeInvalid, "ModifiedAt is in the year %d, expected 0 to 9999", modifiedAt.Year())
 	}
-	ciphertext := mustSucceed(k.attributesCipher.EncryptDeterministically(encodeAttributes(attributes), id[:]))
-	if size := 1 + len(ciphertext); size > protocol.MaxAttributesSize {
+	keys, prefix := k.getNewestGeneration(), []byte{k.formatVersion}
+	if k.formatVersion == collectionFormatVersion {
+		prefix = binary.BigEndian.AppendUint16(prefix, uint16(keys.generation))
+	}
+	ciphertext := mustSucceed(keys.attributesCipher.EncryptDeterministically(encodeAttributes(attributes), id[:]))
+	if size := len(prefix) + len(ciphertext); size > protocol.MaxAttributesSize {
 		return nil, protocol.NewError(protocol.CodeInvalid,
 			"the attributes need %d bytes, expected at most %d: shorten the metadata", size, protocol.MaxAttributesSize)
 	}
-	return slices.Concat([]byte{formatVersion}, ciphertext), nil
+	return slices.Concat(prefix, ciphertext), nil
 }
 
-// OpenAttributes reverses SealAttributes. Its errors have CodeCorrupt.
-func (k *Keys) OpenAttributes(id protocol.ObjectID, sealed []byte) (Attributes, error) {
-	if len(sealed) == 0 || sealed[0] != formatVersion {
-		return Attributes{}, newCorruptError("the attributes of object %s do not have format version %d", id, formatVersion)
+// CutKeyGeneration splits sealed attributes. It needs no key, so a witness can refuse a store under an outdated generation.
+func CutKeyGeneration(sealed []byte) (generation KeyGeneration, ciphertext []byte, isValid bool) {
+	switch {
+	case len(sealed) >= 1 && sealed[0] == archiveFormatVersion:
+		return 0, sealed[1:], true
+	case len(sealed) >= 3 && sealed[0] == collectionFormatVersion:
+		return KeyGeneration(binary.BigEndian.Uint16(sealed[1:])), sealed[3:], true
 	}
-	encoded, err := k.attributesCipher.DecryptDeterministically(sealed[1:], id[:])
+	return 0, nil, false
+}
+
+// OpenAttributes reverses SealAttributes. Its errors have CodeCorrupt, or CodeDenied for a key generation that k lacks.
+func (k *Keys) OpenAttributes(id protocol.ObjectID, sealed []byte) (Attributes, error) {
+	keys, ciphertext, err := k.findGeneration(id, sealed)
+	if err != nil {
+		return Attributes{}, err
+	}
+	encoded, err := keys.attributesCipher.DecryptDeterministically(ciphertext, id[:])
 	if err != nil {
 		return Attributes{}, newCorruptError("the attributes of object %s are damaged, or the profile has another sealing key", id)
 	}

@@ -10,7 +10,11 @@
 //	wrapped content key 48 bytes: AES-SIV bound to the object ID and all preceding bytes
 //	body                DARE 2.0 (AES-256-GCM in chunks of 64 KiB) under the content key
 //
-// The content key is random for each stored version.
+// The content key is random for each stored version. That is format version 1, for objects under the archive's sealing key.
+// Version 2 is for the objects of a collection, and differs in two fields:
+//
+//	sealed attributes   format version, key generation in 2 bytes, then AES-SIV under that generation's key
+//	wrapped content key 1,168 bytes: HPKE to that generation's public key, so that a depositor can write and not read
 package sealing
 
 import (
@@ -20,6 +24,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash"
+	"slices"
 	"strings"
 	"sync"
 
@@ -31,39 +36,91 @@ import (
 const (
 	// KeySize is the length of an archive's sealing key, in bytes.
 	KeySize = 32
-	// formatVersion is the first byte of a sealed object and of sealed attributes.
-	formatVersion = 1
+	// A format version is the first byte of a sealed object and of sealed attributes.
+	archiveFormatVersion    = 1
+	collectionFormatVersion = 2
 	// tagSize is the length of the synthetic IV that starts each AES-SIV ciphertext.
 	tagSize = 16
 )
 
-// Keys holds the keys that are derived from an archive's sealing key. It is safe for concurrent use.
+// Keys seals and opens the objects under an archive's sealing key, or those of one collection. It is safe for concurrent use.
 type Keys struct {
+	// formatVersion is the only one that these keys open.
+	formatVersion    byte
 	nameCipher       *subtle.AESSIV
-	attributesCipher *subtle.AESSIV
-	wrappingCipher   *subtle.AESSIV
 	identifierHashes hashPool
 	contentHashes    hashPool
+	generations      []generationKeys // In ascending order, and never empty.
 }
 
-// NewKeys derives one key for each purpose with HKDF-SHA256.
+// generationKeys protect the attributes and the body of a version.
+type generationKeys struct {
+	generation       KeyGeneration
+	attributesCipher *subtle.AESSIV
+	wrapper          keyWrapper
+}
+
+// keyWrapper encrypts a content key, and binds it to context.
+type keyWrapper interface {
+	wrapKey(contentKey, context []byte) ([]byte, error)
+	unwrapKey(wrapped, context []byte) ([]byte, error)
+}
+
+type symmetricWrapper struct{ cipher *subtle.AESSIV }
+
+func (w symmetricWrapper) wrapKey(contentKey, context []byte) ([]byte, error) {
+	return w.cipher.EncryptDeterministically(contentKey, context)
+}
+
+func (w symmetricWrapper) unwrapKey(wrapped, context []byte) ([]byte, error) {
+	return w.cipher.DecryptDeterministically(wrapped, context)
+}
+
+// NewKeys derives one key for each purpose from an archive's sealing key.
 func NewKeys(sealingKey []byte) (*Keys, error) {
 	if len(sealingKey) != KeySize {
 		return nil, fmt.Errorf("sealing key has %d bytes, expected %d", len(sealingKey), KeySize)
 	}
-	deriveKey := func(purpose string, size int) []byte {
-		return mustSucceed(hkdf.Key(sha256.New, sealingKey, nil, "custody v1 "+purpose, size))
-	}
-	deriveCipher := func(purpose string) *subtle.AESSIV {
-		return mustSucceed(subtle.NewAESSIV(deriveKey(purpose, subtle.AESSIVKeySize)))
-	}
+	keys := newNamingKeys(sealingKey, archiveFormatVersion)
+	keys.generations = []generationKeys{{
+		attributesCipher: deriveCipher(sealingKey, archiveFormatVersion, "attributes"),
+		wrapper:          symmetricWrapper{deriveCipher(sealingKey, archiveFormatVersion, "key wrapping")},
+	}}
+	return keys, nil
+}
+
+// newNamingKeys returns Keys that still lack their generations.
+func newNamingKeys(secret []byte, formatVersion byte) *Keys {
 	return &Keys{
-		nameCipher:       deriveCipher("name"),
-		attributesCipher: deriveCipher("attributes"),
-		wrappingCipher:   deriveCipher("key wrapping"),
-		identifierHashes: hashPool{key: deriveKey("object ID", sha256.Size)},
-		contentHashes:    hashPool{key: deriveKey("fingerprint", sha256.Size)},
-	}, nil
+		formatVersion:    formatVersion,
+		nameCipher:       deriveCipher(secret, formatVersion, "name"),
+		identifierHashes: hashPool{key: deriveKey(secret, formatVersion, "object ID", sha256.Size)},
+		contentHashes:    hashPool{key: deriveKey(secret, formatVersion, "fingerprint", sha256.Size)},
+	}
+}
+
+func deriveKey(secret []byte, formatVersion byte, purpose string, size int) []byte {
+	return mustSucceed(hkdf.Key(sha256.New, secret, nil, fmt.Sprintf("custody v%d %s", formatVersion, purpose), size))
+}
+
+func deriveCipher(secret []byte, formatVersion byte, purpose string) *subtle.AESSIV {
+	return mustSucceed(subtle.NewAESSIV(deriveKey(secret, formatVersion, purpose, subtle.AESSIVKeySize)))
+}
+
+func (k *Keys) getNewestGeneration() *generationKeys { return &k.generations[len(k.generations)-1] }
+
+// findGeneration returns the keys that sealedAttributes names, and the ciphertext that follows that name.
+func (k *Keys) findGeneration(id protocol.ObjectID, sealedAttributes []byte) (*generationKeys, []byte, error) {
+	generation, ciphertext, isValid := CutKeyGeneration(sealedAttributes)
+	if !isValid || sealedAttributes[0] != k.formatVersion {
+		return nil, nil, newCorruptError("the attributes of object %s do not have format version %d", id, k.formatVersion)
+	}
+	index := slices.IndexFunc(k.generations, func(keys generationKeys) bool { return keys.generation == generation })
+	if index < 0 {
+		return nil, nil, protocol.NewError(protocol.CodeDenied, "object %s has key generation %d, which the profile lacks; its newest is %d",
+			id, generation, k.getNewestGeneration().generation)
+	}
+	return &k.generations[index], ciphertext, nil
 }
 
 // GetObjectID returns the keyed hash of a name. A name without a slash denotes a bucket marker.

@@ -1,0 +1,140 @@
+package sealing
+
+import (
+	"crypto/hpke"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// KeyGeneration numbers the keys of a collection, from 1. Objects under the archive's sealing key have generation 0.
+type KeyGeneration uint16
+
+// Keyring is the key material of one collection that one credential has.
+//
+// A keyring from before a rotation still derives every object ID, and opens every sealed name, because NamingKey is permanent.
+// It opens neither the attributes nor the body of a version that was stored under a later generation.
+type Keyring struct {
+	// NamingKey derives object IDs, sealed names and fingerprints. Another one would move every object to another group.
+	NamingKey []byte
+	// Generations are in ascending order. New versions are sealed under the last.
+	Generations []GenerationKey
+}
+
+// GenerationKey is the part of a Keyring that a rotation replaces.
+type GenerationKey struct {
+	Generation KeyGeneration
+	// AttributesKey is symmetric, so a depositor could open attributes if the witnesses listed them.
+	// A public key here would add 1,120 bytes to each custody record, and a decapsulation to each row of a listing.
+	AttributesKey []byte
+	PublicKey     []byte // Wraps content keys.
+	PrivateKey    []byte // Unwraps content keys. A depositor has none.
+}
+
+// NewKeyring returns the keyring of a new collection, with generation 1.
+func NewKeyring() *Keyring {
+	return &Keyring{NamingKey: generateKey(), Generations: []GenerationKey{newGenerationKey(1)}}
+}
+
+// AddGeneration begins a rotation. The new keys are random, so no earlier keyring can derive them.
+func (r *Keyring) AddGeneration() (KeyGeneration, error) {
+	last := r.Generations[len(r.Generations)-1].Generation
+	if last == math.MaxUint16 {
+		return 0, protocol.NewError(protocol.CodeInvalid, "the collection has key generation %d, which is the highest: move its documents to a new collection", last)
+	}
+	r.Generations = append(r.Generations, newGenerationKey(last+1))
+	return last + 1, nil
+}
+
+// GetDepositorKeyring returns a keyring that seals new versions, and opens no body.
+func (r *Keyring) GetDepositorKeyring() *Keyring {
+	last := r.Generations[len(r.Generations)-1]
+	last.PrivateKey = nil
+	return &Keyring{NamingKey: r.NamingKey, Generations: []GenerationKey{last}}
+}
+
+func generateKey() []byte {
+	key := make([]byte, KeySize)
+	rand.Read(key)
+	return key
+}
+
+func newGenerationKey(generation KeyGeneration) GenerationKey {
+	privateKey := mustSucceed(wrappingKEM.GenerateKey())
+	return GenerationKey{generation, generateKey(), privateKey.PublicKey().Bytes(), mustSucceed(privateKey.Bytes())}
+}
+
+// NewCollectionKeys is NewKeys for a collection.
+func NewCollectionKeys(keyring *Keyring) (*Keys, error) {
+	if len(keyring.NamingKey) != KeySize {
+		return nil, fmt.Errorf("naming key has %d bytes, expected %d", len(keyring.NamingKey), KeySize)
+	}
+	if len(keyring.Generations) == 0 {
+		return nil, errors.New("the keyring has no key generation")
+	}
+	keys := newNamingKeys(keyring.NamingKey, collectionFormatVersion)
+	previous := KeyGeneration(0)
+	for _, key := range keyring.Generations {
+		if key.Generation <= previous {
+			return nil, fmt.Errorf("key generation %d follows %d, expected ascending numbers from 1", key.Generation, previous)
+		}
+		generation, err := key.loadKeys()
+		if err != nil {
+			return nil, fmt.Errorf("key generation %d: %w", key.Generation, err)
+		}
+		keys.generations, previous = append(keys.generations, generation), key.Generation
+	}
+	return keys, nil
+}
+
+func (g GenerationKey) loadKeys() (keys generationKeys, err error) {
+	if len(g.AttributesKey) != KeySize {
+		return keys, fmt.Errorf("attributes key has %d bytes, expected %d", len(g.AttributesKey), KeySize)
+	}
+	var wrapper publicKeyWrapper
+	if wrapper.publicKey, err = wrappingKEM.NewPublicKey(g.PublicKey); err != nil {
+		return keys, fmt.Errorf("public key: %w", err)
+	}
+	if len(g.PrivateKey) > 0 {
+		if wrapper.privateKey, err = wrappingKEM.NewPrivateKey(g.PrivateKey); err != nil {
+			return keys, fmt.Errorf("private key: %w", err)
+		}
+		// Otherwise this keyring would store versions that nobody can open.
+		if !slices.Equal(wrapper.privateKey.PublicKey().Bytes(), g.PublicKey) {
+			return keys, errors.New("the public key does not belong to the private key")
+		}
+	}
+	return generationKeys{g.Generation, deriveCipher(g.AttributesKey, collectionFormatVersion, "attributes"), wrapper}, nil
+}
+
+// wrappingKEM is a hybrid, because any former holder may have retained a ciphertext until X25519 is broken.
+var wrappingKEM = hpke.MLKEM768X25519()
+
+const (
+	// publicWrappedKeySize is the encapsulation of wrappingKEM, the content key and the tag of AES-GCM.
+	publicWrappedKeySize = 1120 + contentKeySize + tagSize
+	wrappingInfoPrefix   = "custody v2 content key"
+)
+
+// publicKeyWrapper wraps content keys with HPKE (RFC 9180).
+type publicKeyWrapper struct {
+	publicKey  hpke.PublicKey
+	privateKey hpke.PrivateKey // nil for a depositor.
+}
+
+func (w publicKeyWrapper) wrapKey(contentKey, context []byte) ([]byte, error) {
+	return hpke.Seal(w.publicKey, hpke.HKDFSHA256(), hpke.AES256GCM(), append([]byte(wrappingInfoPrefix), context...), contentKey)
+}
+
+func (w publicKeyWrapper) unwrapKey(wrapped, context []byte) ([]byte, error) {
+	if w.privateKey == nil {
+		return nil, errWriteOnly
+	}
+	return hpke.Open(w.privateKey, hpke.HKDFSHA256(), hpke.AES256GCM(), append([]byte(wrappingInfoPrefix), context...), wrapped)
+}
+
+var errWriteOnly = protocol.NewError(protocol.CodeDenied, "the profile can store documents in this collection, but has no key to read them")
