@@ -47,8 +47,8 @@ func newTestArchive(t testing.TB) *testArchive {
 	return &testArchive{t: t, authority: testassert.RequireValue(identity.CreateAuthority())}
 }
 
-// testEndpoint echoes each call except Ping, whose reply functions it passes to heldReplies,
-// and GetCertificate, which it answers with the caller's standing.
+// testEndpoint echoes each call except GetCertificate, which it answers with the caller's standing.
+// For a Ping, and for an Offer with ChecksGroup, it passes the function that replies to heldReplies.
 type testEndpoint struct {
 	*Endpoint
 	archive     *testArchive
@@ -115,7 +115,7 @@ func (e *testEndpoint) deliverEnvelopes(remote Remote, envelopes []protocol.Enve
 		reply := protocol.Envelope{Call: envelope.Call, IsReply: true, Body: envelope.Body}
 		if envelope.IsReply || envelope.Call == 0 {
 			e.arrivals <- envelope
-		} else if _, isPing := envelope.Body.Message.(*protocol.Ping); isPing {
+		} else if isReplyHeld(envelope.Body.Message) {
 			e.heldReplies <- func() { sendReply(reply); e.Flush() }
 		} else if _, isQuery := envelope.Body.Message.(*protocol.GetCertificate); isQuery {
 			reply.Body.Message = &protocol.PeerCertificate{Certificate: []byte(remote.Standing.String())}
@@ -124,6 +124,12 @@ func (e *testEndpoint) deliverEnvelopes(remote Remote, envelopes []protocol.Enve
 			sendReply(reply)
 		}
 	}
+}
+
+func isReplyHeld(request protocol.Message) bool {
+	_, isPing := request.(*protocol.Ping)
+	offer, isOffer := request.(*protocol.Offer)
+	return isPing || isOffer && offer.ChecksGroup
 }
 
 func (e *testEndpoint) sendMessage(peer protocol.PeerID, call uint64, message protocol.Message) {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"time"
 
 	"custody/internal/protocol"
 )
@@ -63,13 +64,24 @@ func (e *Endpoint) exchangeMessage(ctx context.Context, peer protocol.PeerID, re
 	return stream.remote, reply, nil
 }
 
-// serveOffer is the StreamHandler of an offer. It closes the connection unless Deliver replies before it returns.
+// serveOffer is the StreamHandler of an offer. As on a control connection, the reply may follow in a later event.
+// The sender waits for at most StallTimeout, so without a reply by then the connection closes.
 func serveOffer(stream *Stream, offer protocol.Message) {
 	stream.shaper = nil
 	replies := make(chan protocol.Message, 1)
 	request := protocol.Envelope{Call: 1, Body: protocol.Payload{Message: offer}}
-	stream.endpoint.config.Deliver(stream.remote, []protocol.Envelope{request}, func(reply protocol.Envelope) { replies <- reply.Body.Message })
-	if len(replies) > 0 && stream.WriteMessage(<-replies) == nil {
-		stream.Release()
+	stream.endpoint.config.Deliver(stream.remote, []protocol.Envelope{request}, func(reply protocol.Envelope) {
+		select {
+		case replies <- reply.Body.Message:
+		default: // An event must not block, and only the first reply counts.
+		}
+	})
+	select {
+	case reply := <-replies:
+		if stream.WriteMessage(reply) == nil {
+			stream.Release()
+		}
+	case <-time.After(stream.stallTimeout):
+	case <-stream.lifetime.Done():
 	}
 }

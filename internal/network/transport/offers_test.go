@@ -36,6 +36,33 @@ func TestOfferAndStreamShareOneHandshake(t *testing.T) {
 	}
 }
 
+func TestOfferGetsAReplyAfterItsHandlerHasReturned(t *testing.T) {
+	archive := newTestArchive(t)
+	sender, receiver := archive.startPeer(1, Options{}), archive.startPeer(2, Options{})
+	sender.sendMessage(2, 7, &protocol.Offer{ChecksGroup: true})
+	sendReply := receiveValue(t, receiver.heldReplies)
+	select {
+	case cause := <-sender.disconnects:
+		t.Fatalf("the offer failed before its reply: %v", cause)
+	case <-time.After(100 * time.Millisecond):
+	}
+	sendReply()
+	if reply := receiveValue(t, sender.arrivals); !reply.IsReply || reply.Call != 7 {
+		t.Fatalf("reply is %+v, expected that of call 7", reply)
+	}
+}
+
+func TestOfferWithoutAReplyReleasesItsConnection(t *testing.T) {
+	archive := newTestArchive(t)
+	sender, receiver := archive.startPeer(1, Options{}), archive.startPeer(2, Options{StallTimeout: 50 * time.Millisecond})
+	sender.sendMessage(2, 7, &protocol.Offer{ChecksGroup: true})
+	sendReply := receiveValue(t, receiver.heldReplies)
+	testassert.RequireCode(t, receiveValue(t, sender.disconnects), protocol.CodeUnreachable)
+	// Replies run inside events, so a late or repeated one must not block.
+	sendReply()
+	sendReply()
+}
+
 func TestOfferIgnoresTheUploadLimit(t *testing.T) {
 	archive, exhausted := newTestArchive(t), Options{Shaper: NewShaper()}
 	exhausted.Shaper.SetRate(1)
