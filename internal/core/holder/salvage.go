@@ -57,6 +57,8 @@ func (h *Holder) offerAsSalvage(outgoing *handoff, receiver protocol.PeerID, don
 		if err != nil {
 			receiver = 0
 		}
+		// The refusal of a salvage carries no LoadReport, so its code has to stand for a lack of space.
+		outgoing.lacksSpace = outgoing.lacksSpace || protocol.GetCode(err) == protocol.CodeIneligible
 		done(receiver)
 	})
 }

@@ -57,6 +57,8 @@ type Search struct {
 type Receiver struct {
 	ID   protocol.PeerID
 	Load protocol.LoadReport
+	// LacksSpace is set if ID is zero and a candidate refused the transfer for its size, so a smaller one may be accepted.
+	LacksSpace bool
 }
 
 // runningSearch is the state of FindReceiver. Its Candidates are those that have yet to get an offer.
@@ -71,7 +73,7 @@ type runningSearch struct {
 	pendingCount, acceptedCount int
 	preferredCount              int // Of the pending offers, those to peers that are neither suspect nor slow.
 	asked                       []protocol.PeerID
-	isSweeping                  bool
+	isSweeping, lacksSpace      bool
 	best                        Receiver
 	declined                    []Receiver // In ascending order of load.
 }
@@ -206,6 +208,7 @@ func (s *runningSearch) sendNextOffer() {
 			}
 			return
 		case err == nil && report.IsFull:
+			s.lacksSpace = true
 			if s.Sample != nil {
 				s.Sample.addReport(sampledPeer{Receiver{ID: candidate, Load: *report}, offer.Group})
 			}
@@ -254,6 +257,7 @@ func (s *runningSearch) finishSearch() {
 		s.done = nil
 		s.timer.Stop()
 		s.limitTimer.Stop()
+		s.best.LacksSpace = s.best.ID == 0 && s.lacksSpace
 		done(s.best)
 	}
 }
