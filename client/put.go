@@ -30,6 +30,7 @@ type PutOptions struct {
 
 // Put stores body under name, and returns once the document is durable on its first
 // holder and recorded by a majority of its witnesses. The bucket exists from then on.
+// As in S3, name is the whole name even if it ends in a slash. Such a name denotes a directory, so its body should be empty.
 //
 // Put reads body to its end before it sends anything. If body fails or exceeds MaxDocumentSize,
 // nothing is stored, and the error wraps the cause. A body above 1 MiB is kept, encrypted, in a temporary file.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -23,6 +24,7 @@ func newPutCommand(app *application) *cobra.Command {
 		Use:   "put NAME FILE",
 		Short: "Store one document",
 		Long: `Store FILE, or stdin if FILE is -, under NAME, which is bucket/key. A document may have up to 256 MiB.
+If NAME ends in a slash, the name of FILE is appended, as cp does.
 The command returns once the document is durable on its first holder and recorded by a majority of its witnesses.
 It replaces the only copy of an existing document. Empty contents, as from a failed pipeline, do so only with --force.`,
 		Example: "  custody put letters/1921/june.pdf june.pdf",
@@ -39,6 +41,7 @@ It replaces the only copy of an existing document. Empty contents, as from a fai
 }
 
 func runPut(ctx context.Context, app *application, name, path string, options client.PutOptions, isForced bool) error {
+	name = appendFileName(name, path)
 	source, checkSource, err := app.openDocument(ctx, name, path)
 	if err != nil {
 		return err
@@ -50,6 +53,8 @@ func runPut(ctx context.Context, app *application, name, path string, options cl
 		switch _, err := body.Peek(1); {
 		case err != nil && !errors.Is(err, io.EOF):
 			return err
+		case err == nil && strings.HasSuffix(name, "/"): // Empty contents are the marker of a directory, as in S3.
+			return newUsageError("%q names a directory, and the input has no file name to append: add the document's own name", name)
 		case err != nil && !isForced:
 			storeDocument = func() (client.Info, error) { return app.storeEmptyDocument(ctx, archive, name, options) }
 		}
@@ -67,6 +72,22 @@ func runPut(ctx context.Context, app *application, name, path string, options cl
 		}
 		return app.printResult(newVersionReport(info), "Stored %s (%s) as version %d.", name, units.Size(info.Size), info.Version)
 	})
+}
+
+// appendFileName completes a name that ends in a slash with the name of a regular file.
+// A pipe or a descriptor such as /dev/stdin has the same path for every document, so name then stays as it is.
+func appendFileName(name, path string) string {
+	if !strings.HasSuffix(name, "/") || path == standardStream {
+		return name
+	}
+	if descriptor, _ := fsutil.OpenInheritedDescriptor(path); descriptor != nil {
+		_ = descriptor.Close()
+		return name
+	}
+	if status, err := os.Stat(path); err != nil || !status.Mode().IsRegular() {
+		return name
+	}
+	return name + filepath.Base(path)
 }
 
 // storeEmptyDocument stores empty contents unless they would replace any bytes.
