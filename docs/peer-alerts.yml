@@ -13,7 +13,7 @@ groups:
         expr: custody_damaged_copies > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value }} missing or corrupt objects. Store them again from their originals."
+          summary: "{{ $labels.instance }} has {{ $value }} missing or corrupt objects. Store them again with 'custody import --repair-only'."
 
       - alert: CustodyDamagedDisk
         expr: custody_disk_damaged == 1

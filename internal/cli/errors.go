@@ -68,6 +68,8 @@ type failureClass struct {
 	nextStep string
 }
 
+const repairStep = "Reconnect the holder's disk, or store the document again with a writer's 'custody import --repair-only'."
+
 var failureClasses = map[protocol.Code]failureClass{
 	protocol.CodeInvalid:            {exitUsage, ""},
 	protocol.CodeDenied:             {exitFailure, "Check the profile's role, or ask the administrator for new credentials."},
@@ -76,14 +78,14 @@ var failureClasses = map[protocol.Code]failureClass{
 	protocol.CodeNoMajority:         {exitRefused, "Retry later. 'custody groups' shows the groups that lack a majority."},
 	protocol.CodeNotWitness:         {exitRefused, "Retry later."},
 	protocol.CodeUnreachable:        {exitRefused, "Check the network connection and that the peers are running, then retry."},
-	protocol.CodeHolderUnreachable:  {exitRefused, "Retry when the holder is back, or store the document again with a writer's profile. 'custody ls --stranded' lists such objects."},
+	protocol.CodeHolderUnreachable:  {exitRefused, "Retry when the holder is back, or store the document again with a writer's 'custody import --repair-only --force'. 'custody ls --stranded' lists such objects."},
 	protocol.CodeOverloaded:         {exitRefused, "Retry later."},
 	protocol.CodeIneligible:         {exitRefused, "Retry later. 'custody peers' shows the state of each peer."},
 	protocol.CodeNoReceiver:         {exitRefused, "Add peers or free their storage. 'custody peers' shows the state of each peer."},
 	protocol.CodeSuperseded:         {exitRefused, "Retry."},
 	protocol.CodeOutcomeUnknown:     {exitOutcomeUnknown, "Check with 'custody stat NAME'. The write may still apply, so repeat it only with --if-version."},
-	protocol.CodeMissing:            {exitRefused, "Restore the holder's disk, or store the document again with a writer's profile."},
-	protocol.CodeCorrupt:            {exitRefused, "Restore the holder's disk, or store the document again with a writer's profile."},
+	protocol.CodeMissing:            {exitRefused, repairStep},
+	protocol.CodeCorrupt:            {exitRefused, repairStep},
 	protocol.CodeUnrecovered:        {exitRefused, "Ask the administrator to complete 'custody recover-group'. If that lists a kept copy of the document, it must be saved or discarded."},
 	protocol.CodeNotHolder:          {exitRefused, "'custody stat NAME' shows the current holder."},
 }

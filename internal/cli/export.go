@@ -15,6 +15,7 @@ func newExportCommand(app *application) *cobra.Command {
 		Use:   "export PREFIX DIRECTORY",
 		Short: "Write documents to a directory tree",
 		Long: `Write each document named PREFIX/relative/path to DIRECTORY/relative/path, and never outside DIRECTORY.
+Content types and metadata go to the file ` + filetree.AttributeFileName + ` of each directory, which 'custody import' reads.
 A file that already has the right contents is skipped, so run the command again to resume it.
 A file with other contents is left as it is, and the exit code is 1, unless --overwrite is given.
 Each document that fails is listed on stderr, and the exit code is then not 0. It is 3 if PREFIX has no documents.`,

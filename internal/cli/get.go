@@ -76,6 +76,7 @@ func runGetToFile(ctx context.Context, app *application, archive *client.Client,
 		progress.size.Store(size)
 	}
 	bar := app.startProgressBar(progress.getState)
+	options.OnWarning = bar.printWarning
 	info, err := filetree.DownloadFile(ctx, archive, options, path)
 	bar.removeBar()
 	if err != nil {

@@ -14,11 +14,14 @@ func newImportCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import DIRECTORY PREFIX",
 		Short: "Store a directory tree",
-		Long: `Store each regular file below DIRECTORY as PREFIX/relative/path, with its modification time. Symbolic links are not followed.
+		Long: `Store each regular file below DIRECTORY as PREFIX/relative/path, with its modification time and the content type and
+metadata that 'custody export' has saved for it. An empty directory gets an empty document. Symbolic links are not followed.
 A file whose contents the archive already has is skipped, so run the command again to resume it.
 A document with other contents is left as it is, and the exit code is 1, unless --overwrite is given.
-A lost document is stored again. One whose holder does not answer counts as unreadable, and the exit code is 4.
-Each file that fails is listed on stderr, and the exit code is then not 0.`,
+One whose holder does not answer counts as unreadable, and the exit code is 4.
+Each file that fails is listed on stderr, and the exit code is then not 0.
+
+To repair lost documents, pass --repair-only. Without it, the command also stores every document again that was deleted.`,
 		Example: "  custody import ./scans letters/1921",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -37,7 +40,8 @@ Each file that fails is listed on stderr, and the exit code is then not 0.`,
 		},
 	}
 	command.Flags().BoolVar(&options.Force, "force", false, "store every file, which replaces copies on unreachable peers; implies --overwrite")
-	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace documents that have other contents")
+	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace documents that have other contents; they keep their content type and metadata")
+	command.Flags().BoolVar(&options.RepairOnly, "repair-only", false, "store only the files whose documents are lost; --force then adds only those on unreachable peers")
 	command.Flags().BoolVar(&options.SkipLinks, "skip-links", false, skipLinksHelp)
 	return command
 }

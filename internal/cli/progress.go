@@ -28,6 +28,10 @@ type progressBar struct {
 	removeBar func()
 }
 
+func (b *progressBar) printWarning(message string) {
+	fmt.Fprintf(b, "warning: %s\n", escapeText(message))
+}
+
 // startProgressBar polls getState on another goroutine until the caller calls removeBar.
 func (a *application) startProgressBar(getState func() progressState) *progressBar {
 	if !isTerminal(a.stderr) {

@@ -16,7 +16,7 @@ import (
 // standardStream is the FILE argument that denotes stdin or stdout.
 const standardStream = "-"
 
-const lossAdvice = "waiting does not help, so store the contents again from the originals, with a writer's profile"
+const lossAdvice = "waiting does not help, so store the contents again from the originals, with a writer's profile and 'custody import --repair-only'"
 
 func newResearcherCommands(app *application) []*cobra.Command {
 	return []*cobra.Command{

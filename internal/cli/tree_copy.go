@@ -23,6 +23,7 @@ type treeReport struct {
 	ConflictCount    int64 `json:"conflict_count"`
 	UnreadableCount  int64 `json:"unreadable_count"`
 	SkippedLinkCount int64 `json:"skipped_link_count"`
+	SkippedCount     int64 `json:"skipped_count"` // Only with --repair-only.
 	FailedCount      int64 `json:"failed_count"`
 	ByteCount        int64 `json:"byte_count"`
 }
@@ -38,13 +39,16 @@ func (a *application) newCopyPrinter(verb string) func(filetree.Summary) error {
 	return func(summary filetree.Summary) error {
 		counts := summary.Counts
 		report := treeReport{
-			FileCount: summary.FoundCount - counts[filetree.OutcomeSkipped], ByteCount: summary.ByteCount,
+			FileCount: summary.FoundCount - counts[filetree.OutcomeSkippedLink], ByteCount: summary.ByteCount,
 			CopiedCount: counts[filetree.OutcomeCopied], UnchangedCount: counts[filetree.OutcomeUnchanged],
 			ConflictCount: counts[filetree.OutcomeDifferent], UnreadableCount: counts[filetree.OutcomeUnreadable],
-			SkippedLinkCount: counts[filetree.OutcomeSkipped], FailedCount: counts[filetree.OutcomeFailed],
+			SkippedLinkCount: counts[filetree.OutcomeSkippedLink], SkippedCount: counts[filetree.OutcomeSkipped], FailedCount: counts[filetree.OutcomeFailed],
 		}
 		if report.SkippedLinkCount > 0 && !a.isJSON {
 			a.printNotice("Skipped %d symbolic links.", report.SkippedLinkCount)
+		}
+		if report.SkippedCount > 0 && !a.isJSON {
+			a.printNotice("Skipped %d files whose documents are deleted, replaced or were never stored.", report.SkippedCount)
 		}
 		return a.printResult(report, "%s %d of %d files (%s); %d unchanged, %d in conflict, %d unreadable, %d failed.",
 			verb, report.CopiedCount, report.FileCount, units.Size(report.ByteCount),
@@ -94,6 +98,7 @@ func (j *treeJob) runJob(ctx context.Context, processTree func(context.Context, 
 			}
 		})
 		j.bar = j.app.startProgressBar(j.getProgress)
+		j.tracker.OnWarning = j.bar.printWarning
 		treeErr := processTree(ctx, archive, j.tracker)
 		j.bar.removeBar()
 

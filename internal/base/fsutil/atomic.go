@@ -93,7 +93,8 @@ func syncDirectoryIfPermitted(directory string) error {
 }
 
 func fillFile(file *os.File, mode fs.FileMode, writeContents func(*os.File) error) error {
-	if err := file.Chmod(mode); err != nil {
+	// The file was created with mode 0600. A file system such as FAT or CIFS has one mode for all files, and refuses to change it.
+	if err := file.Chmod(mode); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}
 	if err := writeContents(file); err != nil {

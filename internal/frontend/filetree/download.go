@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"runtime"
 	"time"
 
 	"custody/client"
@@ -29,6 +31,8 @@ type DownloadOptions struct {
 	OpenTimeout time.Duration
 	// OnProgress, if not nil, receives the number of bytes read and the size of the document.
 	OnProgress func(byteCount, size int64)
+	// OnWarning receives what the file system has not done, without a failure.
+	OnWarning func(message string)
 }
 
 // DownloadFile durably replaces a file with a document. After a failure the file is unchanged.
@@ -55,9 +59,24 @@ func DownloadFile(ctx context.Context, archive *client.Client, options DownloadO
 			return client.Info{}, err
 		}
 	}
-	return readVersion(ctx, archive, options.Name, client.GetOptions{ViaPeer: options.ViaPeer, NoWait: options.NoWait}, func(reader *client.Reader) error {
+	info, err := readVersion(ctx, archive, options.Name, client.GetOptions{ViaPeer: options.ViaPeer, NoWait: options.NoWait}, func(reader *client.Reader) error {
 		return fsutil.ReplaceFile(path, fileMode, func(file io.Writer) error { return options.copyDocument(file, reader) })
 	})
+	if written, statErr := os.Stat(path); err == nil && statErr == nil {
+		if warning := getModeWarning(path, written); warning != "" {
+			options.OnWarning(warning)
+		}
+	}
+	return info, err
+}
+
+// getModeWarning is empty unless the file system has given a new file more permissions than fileMode, as FAT does. Windows has no modes.
+func getModeWarning(location string, status fs.FileInfo) string {
+	const groupAndOthers = 0o077
+	if status.Mode()&groupAndOthers == 0 || runtime.GOOS == "windows" {
+		return ""
+	}
+	return fmt.Sprintf("the file system of %s sets the mode %04o instead of %04o, so other users may read the documents", location, status.Mode().Perm(), fileMode)
 }
 
 func downloadAndClose(ctx context.Context, archive *client.Client, options DownloadOptions, destination *os.File) (client.Info, error) {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,8 @@ const (
 	exportWorkerCount = 64
 	// maxSkippedCount is the number of skipped documents about which a worker asks the holders at a time.
 	maxSkippedCount = 512
+	// maxTimeRounding is the resolution of FAT. A smaller change of a modification time causes no warning.
+	maxTimeRounding = 2 * time.Second
 )
 
 var errFileConflict = protocol.NewError(client.CodePreconditionFailed,
@@ -52,11 +55,16 @@ type exporter struct {
 	temporaryLookalikes sync.Map
 	leftoverRemovals    sync.Map // A *sync.Once for each directory below root.
 	unansweredGroups    sync.Map // The groups that failed a lookup of isKnownAbsent.
+
+	attributes               attributeChanges
+	stopExport               context.CancelCauseFunc
+	timeWarning, modeWarning sync.Once
 }
 
 // Export writes each document below a prefix to its relative path in a directory, which it creates if necessary.
-// A file appears only when it is complete, and is durable when Export returns. Export reports the failure of
-// a document to tracker and continues. An error means that it stopped early or that the listing was incomplete.
+// A file appears only when it is complete. When Export returns, the file and its line in the attribute file are durable.
+// Export reports the failure of a document to tracker, and continues unless the disk is full.
+// An error means that it stopped early, that the listing was incomplete, or that an attribute file is not written.
 func Export(ctx context.Context, archive *client.Client, options ExportOptions, tracker *Tracker) error {
 	if err := fsutil.CreateDirectory(options.Directory, directoryMode); err != nil {
 		return err
@@ -71,7 +79,11 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 	}
 	defer root.Close()
 	options.Prefix = normalizePrefix(options.Prefix)
+	ctx, stopExport := context.WithCancelCause(ctx)
+	defer stopExport(nil)
 	job := &exporter{ExportOptions: options, id: exportID(drawNamePart()), archive: archive, checker: archive.NewCopyChecker(ctx), root: root, tracker: tracker}
+	job.stopExport, job.attributes.partitions = stopExport, newPartitionedPaths(attributePartitionCount)
+	defer job.attributes.partitions.Close()
 	job.prepareDirectory(ctx, ".")
 	defer job.lockTemporaryFiles()()
 	if job.ignoresLetterCase() {
@@ -91,7 +103,7 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 	workers.Wait()
 	job.reader.finishReads(ctx)
 	job.syncs.drainQueue()
-	return cmp.Or(ctx.Err(), job.finishDirectories(ctx, ctx.Err() == nil && err == nil), err)
+	return cmp.Or(context.Cause(ctx), job.writeAttributeFiles(), job.finishDirectories(ctx, ctx.Err() == nil && err == nil), err)
 }
 
 func (j *exporter) listDocuments(ctx context.Context, documents chan<- client.Record) error {
@@ -142,16 +154,34 @@ func (j *exporter) exportDocument(ctx context.Context, record client.Record) (is
 	case err != nil:
 		j.recordResult(ctx, path, record.Info, err)
 	case isDirectory:
-		j.recordResult(ctx, path, record.Info, j.root.MkdirAll(path, directoryMode))
+		j.recordResult(ctx, path, record.Info, j.exportDirectory(ctx, path, record.Info))
 	case j.isUnchanged(path, record.Info):
 		j.addParents(path) // An interrupted run may have written the file.
-		return true
+		status, err := j.root.Lstat(path)
+		if err == nil {
+			err = j.recordAttributes(path, record.Info, status.ModTime().Equal(getModificationTime(record.Info)))
+		}
+		if err != nil {
+			j.recordResult(ctx, path, record.Info, err)
+		}
+		return err == nil
 	case j.hasConflict(path):
 		j.recordResult(ctx, path, record.Info, errFileConflict)
 	default:
 		j.queueDownload(ctx, record, path)
 	}
 	return false
+}
+
+func (j *exporter) exportDirectory(ctx context.Context, path string, info client.Info) error {
+	if err := j.checkDirectory(path); err != nil {
+		return err
+	}
+	j.prepareDirectory(ctx, filepath.Dir(path))
+	if err := j.root.MkdirAll(path, directoryMode); err != nil {
+		return err
+	}
+	return j.recordAttributes(path, info, false)
 }
 
 // claimPath fails if another document may have the same file.
@@ -200,6 +230,9 @@ func (j *exporter) recordResult(ctx context.Context, path string, info client.In
 	default:
 		j.tracker.recordFailure(ctx, OutcomeFailed, info.Name, err)
 	}
+	if fsutil.IsNoSpace(err) { // Each remaining document would be downloaded, and then fail too.
+		j.stopExport(errors.New("the export has stopped, because a disk is full: free some space, and run the command again to resume"))
+	}
 }
 
 func (j *exporter) addParents(path string) {
@@ -235,6 +268,9 @@ func getLocalPath(relative string, size int64) (path string, isDirectory bool, e
 	}
 	if path, err = filepath.Localize(relative); err != nil || path == "." {
 		return "", false, errors.New(`the name has a segment that is empty, ".", ".." or not a valid file name: read it with 'custody get'`)
+	}
+	if strings.EqualFold(filepath.Base(path), AttributeFileName) {
+		return "", false, errors.New("the name is that of the file with the directory's content types and metadata: read it with 'custody get', and remove it")
 	}
 	return path, isDirectory, nil
 }
@@ -276,9 +312,10 @@ func (j *exporter) ignoresLetterCase() bool {
 
 // queueDownload makes the contents of a file durable before they get their name. finishDirectories makes the name durable.
 func (j *exporter) queueDownload(ctx context.Context, record client.Record, path string) {
-	temporaryPath, isDurable := j.id.drawTemporaryPath(path), false
+	temporaryPath := j.id.drawTemporaryPath(path)
+	var written writtenFile
 	j.reader.queueRead(ctx, record, func(reader *client.Reader) (err error) {
-		isDurable, err = j.writeFile(temporaryPath, reader)
+		written, err = j.writeFile(temporaryPath, reader)
 		return err
 	}, func(ctx context.Context, info client.Info, err error) {
 		finish := func(err error) {
@@ -287,10 +324,13 @@ func (j *exporter) queueDownload(ctx context.Context, record client.Record, path
 			}
 			if err != nil {
 				_ = j.root.Remove(temporaryPath)
+			} else {
+				j.addParents(path)
+				err = j.recordAttributes(path, info, written.hasExactTime)
 			}
 			j.recordResult(ctx, path, info, err)
 		}
-		if err != nil || isDurable {
+		if err != nil || written.isDurable {
 			finish(err)
 		} else {
 			j.syncs.runAfterSync(finish)
@@ -298,18 +338,38 @@ func (j *exporter) queueDownload(ctx context.Context, record client.Record, path
 	})
 }
 
-func (j *exporter) writeFile(path string, reader *client.Reader) (isDurable bool, err error) {
+type writtenFile struct{ isDurable, hasExactTime bool }
+
+func (j *exporter) writeFile(path string, reader *client.Reader) (written writtenFile, err error) {
 	file, err := j.createFile(path)
+	if err != nil {
+		return written, err
+	}
+	if _, err = reader.WriteTo(file); err == nil {
+		written.hasExactTime, err = j.setFileAttributes(file, path, getModificationTime(reader.Info))
+	}
+	if err == nil && !j.syncs.acceptsFile(file, reader.Size) {
+		written.isDurable, err = true, file.Sync()
+	}
+	return written, errors.Join(err, file.Close())
+}
+
+// setFileAttributes reads the result back, because a file system may refuse a time, round it or clamp it. None of that fails the file.
+func (j *exporter) setFileAttributes(file *os.File, path string, modifiedAt time.Time) (hasExactTime bool, err error) {
+	timeErr := fsutil.SetModificationTime(filepath.Join(j.Directory, path), modifiedAt)
+	status, err := file.Stat()
 	if err != nil {
 		return false, err
 	}
-	if _, err = reader.WriteTo(file); err == nil {
-		err = fsutil.SetModificationTime(filepath.Join(j.Directory, path), getModificationTime(reader.Info))
+	if timeErr != nil || status.ModTime().Sub(modifiedAt).Abs() > maxTimeRounding {
+		j.timeWarning.Do(func() {
+			j.tracker.reportWarning("%s cannot hold some modification times: %s has those that were imported or uploaded", j.Directory, AttributeFileName)
+		})
 	}
-	if err == nil && !j.syncs.acceptsFile(file, reader.Size) {
-		isDurable, err = true, file.Sync()
+	if warning := getModeWarning(j.Directory, status); warning != "" {
+		j.modeWarning.Do(func() { j.tracker.reportWarning("%s", warning) })
 	}
-	return isDurable, errors.Join(err, file.Close())
+	return status.ModTime().Equal(modifiedAt), nil
 }
 
 // renameExclusively fails if path exists, or if the file system has neither an exclusive rename nor hard links.

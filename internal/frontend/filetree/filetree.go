@@ -1,6 +1,6 @@
 // Package filetree copies and compares between directory trees and an archive.
 //
-// Import and Export keep no state of their own. They compare each file's contents with the
+// Import and Export keep no record of their progress. They compare each file's contents with the
 // fingerprint in its custody record, so a second run resumes the first and never skips a changed file.
 package filetree
 

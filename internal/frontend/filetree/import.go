@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +21,7 @@ import (
 )
 
 const (
+	// importWorkerCount is the number of groups that are imported at a time. It exceeds the cores, because each also waits for its lookup.
 	importWorkerCount = 32
 	// maxStatCount is the number of files in a group up to which single lookups cost less than a listing.
 	maxStatCount = 4
@@ -31,12 +33,12 @@ type ImportOptions struct {
 	Prefix    string // A bucket, or a bucket and a directory.
 	Overwrite bool   // Replace the documents that have other contents.
 	SkipLinks bool   // A symbolic link is no failure.
-	// Force implies Overwrite, and also stores the files that the archive already has, which replaces copies on unreachable peers.
+	// Force also stores the files that the archive already has, which replaces copies on unreachable peers. It implies Overwrite.
 	Force bool
+	// RepairOnly stores only the files whose documents have a record and are lost, so that no deleted document returns.
+	// Force then adds only the documents on unreachable peers, and does not imply Overwrite.
+	RepairOnly bool
 }
-
-var errDocumentConflict = protocol.NewError(client.CodePreconditionFailed,
-	"the document exists with other contents: choose another prefix, or as a writer pass --overwrite to replace its only copy")
 
 // Validate checks the options without network access.
 func (o ImportOptions) Validate() error {
@@ -56,9 +58,11 @@ type importer struct {
 	writer  *client.BulkWriter
 	checker *client.CopyChecker
 	tracker *Tracker
+	// storesEveryFile makes the import compare no contents and ask no holder.
+	storesEveryFile bool
 }
 
-// Import stores each regular file below a directory under the prefix and its relative path.
+// Import stores each regular file below a directory under the prefix and its relative path, and each empty directory as a marker.
 // It reports the failure of a file to tracker and continues. An error means that it stopped early.
 func Import(ctx context.Context, archive *client.Client, options ImportOptions, tracker *Tracker) error {
 	err := options.Validate()
@@ -70,17 +74,19 @@ func Import(ctx context.Context, archive *client.Client, options ImportOptions, 
 	}
 	options.Prefix = normalizePrefix(options.Prefix)
 	job := &importer{ImportOptions: options, archive: archive, writer: archive.NewBulkWriter(ctx), checker: archive.NewCopyChecker(ctx), tracker: tracker}
-	paths := newPartitionedPaths(archive.GetGroupCount())
-	defer paths.Close()
-	if err := job.collectPaths(ctx, paths); err != nil {
+	job.storesEveryFile = options.Force && !options.RepairOnly
+	job.Overwrite = options.Overwrite || job.storesEveryFile
+	partitions := newPartitionedPaths(archive.GetGroupCount())
+	defer partitions.Close()
+	if err := job.collectItems(ctx, partitions); err != nil {
 		return err
 	}
 	var workers errgroup.Group
 	workers.SetLimit(importWorkerCount)
 	for group := range archive.GetGroupCount() {
 		workers.Go(func() error {
-			relatives, err := paths.readPaths(group)
-			job.importGroup(ctx, client.GroupID(group), relatives)
+			items, err := job.readItems(partitions, group)
+			job.importGroup(ctx, client.GroupID(group), items)
 			return err
 		})
 	}
@@ -89,89 +95,118 @@ func Import(ctx context.Context, archive *client.Client, options ImportOptions, 
 	return errors.Join(err, ctx.Err())
 }
 
-// collectPaths sorts the files by witness group, so that batches are full.
-func (j *importer) collectPaths(ctx context.Context, paths *partitionedPaths) error {
-	walk := walker{root: j.Directory, skipsLinks: j.SkipLinks, tracker: j.tracker}
-	walk.onFile = func(relative string) error {
-		if err := client.ValidateName(j.Prefix + relative); err != nil {
-			walk.recordFailure(ctx, OutcomeFailed, relative, err)
-			return nil
-		}
-		j.tracker.foundCount.Add(1)
-		return paths.addPath(int(j.archive.GetGroup(j.Prefix+relative)), relative)
-	}
-	return walk.walkDirectory(ctx, "")
-}
-
-func (j *importer) importGroup(ctx context.Context, group client.GroupID, relatives []string) {
-	if len(relatives) == 0 || ctx.Err() != nil {
+func (j *importer) importGroup(ctx context.Context, group client.GroupID, items []importItem) {
+	if len(items) == 0 || ctx.Err() != nil {
 		return
 	}
-	stored, lookupErr := j.findStored(ctx, group, relatives)
-	for _, relative := range relatives {
-		err := lookupErr
-		if err == nil && ctx.Err() == nil {
-			err = j.importFile(ctx, relative, stored)
+	stored, lookupErr := j.findStored(ctx, group, items)
+	for _, item := range items {
+		record, err := stored.records[item.Name], lookupErr
+		if item.IsImplied {
+			if err == nil && (record == nil || record.Damage == client.CodeOK) {
+				continue
+			}
+			j.tracker.foundCount.Add(1)
+		}
+		switch {
+		case err != nil || ctx.Err() != nil:
+		case j.RepairOnly && record == nil && stored.isRecovering:
+			err = protocol.NewError(client.CodeUnrecovered, "group %d was rebuilt, and cannot tell whether the document was deleted or lost", group)
+		case j.RepairOnly && record == nil:
+			j.tracker.recordSuccess(OutcomeSkipped, 0)
+		case isDirectoryName(item.Path):
+			j.importDirectory(ctx, item, record)
+		default:
+			err = j.importFile(ctx, item, record)
 		}
 		if err != nil {
-			j.recordFailure(ctx, OutcomeFailed, relative, err)
+			j.recordFailure(ctx, OutcomeFailed, item, err)
 		}
 	}
 	j.writer.FlushGroup(group)
 }
 
-// storedDocuments is what one group records about the files of an import.
+// storedDocuments is what one group records about the items of an import.
 type storedDocuments struct {
-	records      map[string]*client.Record // By relative path.
+	records      map[string]*client.Record // By name. Nil for an item without a record.
 	isRecovering bool                      // The group can confirm no absence.
 }
 
-func (j *importer) findStored(ctx context.Context, group client.GroupID, relatives []string) (stored storedDocuments, err error) {
-	if j.Force {
-		return stored, nil
+func (j *importer) findStored(ctx context.Context, group client.GroupID, items []importItem) (stored storedDocuments, err error) {
+	stored.records = make(map[string]*client.Record, len(items))
+	var prefixes []string
+	for _, item := range items {
+		stored.records[item.Name] = nil
+		if prefix, _ := splitName(item.Name, j.Prefix); !slices.Contains(prefixes, prefix) {
+			prefixes = append(prefixes, prefix)
+		}
 	}
-	if len(relatives) <= maxStatCount {
-		stored, err = j.collectRecords(relatives, func(yield func(client.Record, error) bool) {
-			for _, relative := range relatives {
-				if !yield(j.archive.StatRecord(ctx, j.Prefix+relative)) {
-					return
-				}
-			}
-		})
+	addRecord := func(record client.Record) {
+		if _, isImported := stored.records[record.Name]; isImported {
+			stored.records[record.Name] = new(record)
+		}
+	}
+	if len(items) <= maxStatCount {
+		stored.isRecovering, err = visitRecords(j.statItems(ctx, items), addRecord)
 	}
 	// Only a listing has the fingerprints of unrecovered records.
-	if len(relatives) > maxStatCount || stored.isRecovering {
-		stored, err = j.collectRecords(relatives, j.archive.ListGroup(ctx, group, client.ListOptions{Prefix: j.Prefix, RecordsOnly: true}))
+	if len(items) > maxStatCount || stored.isRecovering {
+		stored.isRecovering, err = visitRecords(j.listGroup(ctx, group, prefixes), addRecord)
 	}
-	j.checker.CheckRecords(slices.Collect(maps.Values(stored.records)))
+	if err == nil && !j.storesEveryFile {
+		j.checker.CheckRecords(slices.DeleteFunc(slices.Collect(maps.Values(stored.records)), func(record *client.Record) bool { return record == nil }))
+	}
 	return stored, err
 }
 
-func (j *importer) collectRecords(relatives []string, records iter.Seq2[client.Record, error]) (storedDocuments, error) {
-	isImported := make(map[string]bool, len(relatives))
-	for _, relative := range relatives {
-		isImported[relative] = true
+func (j *importer) statItems(ctx context.Context, items []importItem) iter.Seq2[client.Record, error] {
+	return func(yield func(client.Record, error) bool) {
+		for _, item := range items {
+			if !yield(j.archive.StatRecord(ctx, item.Name)) {
+				return
+			}
+		}
 	}
-	stored := storedDocuments{records: map[string]*client.Record{}}
+}
+
+func (j *importer) listGroup(ctx context.Context, group client.GroupID, prefixes []string) iter.Seq2[client.Record, error] {
+	return func(yield func(client.Record, error) bool) {
+		for _, prefix := range prefixes {
+			for record, err := range j.archive.ListGroup(ctx, group, client.ListOptions{Prefix: prefix, RecordsOnly: true}) {
+				if !yield(record, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// visitRecords passes the records of one group to visit. isRecovering means that the group may lack some.
+func visitRecords(records iter.Seq2[client.Record, error], visit func(client.Record)) (isRecovering bool, err error) {
 	for record, err := range records {
 		switch client.GetCode(err) {
 		case client.CodeOK:
-			if relative := record.Name[len(j.Prefix):]; isImported[relative] {
-				stored.records[relative] = &record
-			}
+			visit(record)
 		case client.CodeNotFound:
 		case client.CodeUnrecovered:
-			stored.isRecovering = true
+			isRecovering = true
 		default:
-			return storedDocuments{}, err
+			return false, err
 		}
 	}
-	return stored, nil
+	return isRecovering, nil
 }
 
-// importFile queues a file, or records why it is not stored.
-func (j *importer) importFile(ctx context.Context, relative string, stored storedDocuments) error {
-	file, err := openWalkedFile(j.getLocalPath(relative))
+// importDirectory queues the marker of a directory, or records why it is not stored. record is nil if there is none.
+func (j *importer) importDirectory(ctx context.Context, item importItem, record *client.Record) {
+	if j.decideStore(ctx, item, record, record != nil && record.Size == 0) {
+		j.queueStore(ctx, item, record, strings.NewReader(""), map[string]string{}, func() error { return nil })
+	}
+}
+
+// importFile queues a file, or records why it is not stored. record is nil if there is none.
+func (j *importer) importFile(ctx context.Context, item importItem, record *client.Record) error {
+	file, err := openWalkedFile(j.getLocalPath(item))
 	if err != nil {
 		return err
 	}
@@ -180,43 +215,83 @@ func (j *importer) importFile(ctx context.Context, relative string, stored store
 	if err != nil {
 		return err
 	}
-	name, record := j.Prefix+relative, stored.records[relative]
-	if err := client.ValidateSize(name, status.Size()); err != nil {
-		return err
-	}
-	isEqual := false
-	if record != nil && record.Size == status.Size() {
-		isEqual, err = j.archive.MatchContents(record.Info, io.NewSectionReader(file, 0, record.Size+1))
+	hasEqualContents := false
+	if record != nil && record.Size == status.Size() && !j.storesEveryFile {
+		hasEqualContents, err = j.archive.MatchContents(record.Info, io.NewSectionReader(file, 0, record.Size+1))
 		if err = cmp.Or(err, fsutil.CheckUnmodified(file, status)); err != nil {
 			return err
 		}
 	}
-	switch {
-	case record != nil && !isEqual && !j.Overwrite:
-		j.recordFailure(ctx, OutcomeDifferent, relative, errDocumentConflict)
-	case isEqual && record.Damage == client.CodeOK:
-		j.tracker.recordSuccess(OutcomeUnchanged, 0)
-	case isEqual && record.Damage == client.CodeHolderUnreachable:
-		j.recordFailure(ctx, OutcomeUnreadable, relative, fmt.Errorf("%w: keep the file, and retry later or, as a writer, pass --force", record.CheckDamage()))
-	default:
-		options := client.PutOptions{Precondition: j.getPrecondition(record), Metadata: encodeModificationTime(status.ModTime())}
-		if isEqual { // A repair retains the attributes, which have outlasted the copy.
-			options.ContentType, options.CustomETag, options.Checksums = record.ContentType, record.CustomETag, record.Checksums
-			if len(record.Metadata) > 0 {
-				options.Metadata = record.Metadata
-			}
-		}
-		source := fsutil.NewSnapshotReader(file, status)
-		options.Finalize = func(*client.Attributes) error { return source.CheckSnapshot() }
-		j.writer.Put(name, source, options, func(info client.Info, err error) { j.recordStore(ctx, relative, info, err) })
+	if !j.decideStore(ctx, item, record, hasEqualContents) {
+		return nil
 	}
+	if err := client.ValidateSize(item.Name, status.Size()); err != nil {
+		return err
+	}
+	source := fsutil.NewSnapshotReader(file, status)
+	j.queueStore(ctx, item, record, source, encodeModificationTime(status.ModTime()), source.CheckSnapshot)
 	return nil
 }
 
-// getPrecondition protects a document that another client stores after the lookup. record is nil if there was none.
+// decideStore reports whether item must be stored, and otherwise records its outcome.
+func (j *importer) decideStore(ctx context.Context, item importItem, record *client.Record, hasEqualContents bool) (mustStore bool) {
+	if record == nil || j.storesEveryFile {
+		return true
+	}
+	// A repair keeps the attributes of the record, which may be newer than those of the tree.
+	isEqual := hasEqualContents && (j.RepairOnly || item.Attributes.isContainedIn(record.Attributes))
+	switch {
+	case record.Damage == client.CodeOK && isEqual:
+		j.tracker.recordSuccess(OutcomeUnchanged, 0)
+	case record.Damage == client.CodeOK && j.RepairOnly:
+		j.tracker.recordSuccess(OutcomeSkipped, 0)
+	case record.Damage == client.CodeHolderUnreachable && !j.Force && (isEqual || j.RepairOnly):
+		j.recordFailure(ctx, OutcomeUnreadable, item, fmt.Errorf("%w: keep the file, and retry later or, as a writer, pass --force", record.CheckDamage()))
+	case !isEqual && !j.Overwrite:
+		j.recordConflict(ctx, item, hasEqualContents)
+	default:
+		return true
+	}
+	return false
+}
+
+// queueStore gives the document the attributes of the one that it replaces, and then those of the tree. fileMetadata comes from the file itself.
+func (j *importer) queueStore(ctx context.Context, item importItem, record *client.Record, source io.Reader, fileMetadata map[string]string, checkSource func() error) {
+	options := client.PutOptions{Precondition: j.getPrecondition(record), Metadata: fileMetadata}
+	options.Finalize = func(attributes *client.Attributes) error {
+		isRepair := false
+		if record != nil {
+			isRepair = inheritAttributes(attributes, record, j.storesEveryFile)
+		}
+		if !isRepair || !j.RepairOnly {
+			item.Attributes.copyToAttributes(attributes)
+		}
+		return checkSource()
+	}
+	j.writer.Put(item.Name, source, options, func(info client.Info, err error) { j.recordStore(ctx, item, info, err) })
+}
+
+// inheritAttributes copies to target what stays true of the attributes of the replaced document.
+// A repair, which stores the same contents again, retains all. Any other store has the time of its file.
+func inheritAttributes(target *client.Attributes, replaced *client.Record, isForced bool) (isRepair bool) {
+	inherited := newAttributeEntry(replaced.Attributes)
+	if target.Fingerprint == replaced.Fingerprint {
+		target.CustomETag, target.Checksums = replaced.CustomETag, replaced.Checksums
+		isRepair = replaced.Damage != client.CodeOK && !isForced
+	}
+	if !isRepair {
+		delete(inherited.Metadata, modificationTimeKey)
+	} else if len(inherited.Metadata) > 0 {
+		clear(target.Metadata)
+	}
+	inherited.copyToAttributes(target)
+	return isRepair
+}
+
+// getPrecondition protects what another client stores or deletes after the lookup. record is nil if there was none.
 func (j *importer) getPrecondition(record *client.Record) client.Precondition {
 	switch {
-	case j.Force || j.Overwrite:
+	case j.Overwrite && !j.RepairOnly:
 		return client.Precondition{}
 	case record == nil:
 		return client.RequireAbsence()
@@ -224,41 +299,57 @@ func (j *importer) getPrecondition(record *client.Record) client.Precondition {
 	return client.RequireRecordedVersion(record.Version)
 }
 
-func (j *importer) recordStore(ctx context.Context, relative string, info client.Info, err error) {
+func (j *importer) recordStore(ctx context.Context, item importItem, info client.Info, err error) {
 	switch {
 	case err == nil:
 		j.tracker.recordSuccess(OutcomeCopied, info.Size)
+	case errors.Is(err, client.ErrPreconditionFailed) && j.RepairOnly: // The lost version is no longer the current one.
+		j.tracker.recordSuccess(OutcomeSkipped, 0)
 	case errors.Is(err, client.ErrPreconditionFailed):
-		j.compareWithConcurrentStore(ctx, relative)
-	case client.GetCode(err) == client.CodeUnrecovered && !j.Force && !j.Overwrite:
-		j.recordFailure(ctx, OutcomeFailed, relative, fmt.Errorf("%w: retry after the recovery, or as a writer pass --overwrite to replace any document of that name", err))
+		j.compareWithConcurrentStore(ctx, item)
+	case client.GetCode(err) == client.CodeUnrecovered && !j.Overwrite && !j.RepairOnly:
+		j.recordFailure(ctx, OutcomeFailed, item, fmt.Errorf("%w: retry after the recovery, or as a writer pass --overwrite to replace any document of that name", err))
 	default:
-		j.recordFailure(ctx, OutcomeFailed, relative, err)
+		j.recordFailure(ctx, OutcomeFailed, item, err)
 	}
 }
 
-func (j *importer) compareWithConcurrentStore(ctx context.Context, relative string) {
-	record, err := j.archive.Stat(ctx, j.Prefix+relative)
-	isEqual := false
-	if err == nil {
-		isEqual, err = matchFile(j.archive, record.Info, openWalkedFile, j.getLocalPath(relative))
+func (j *importer) compareWithConcurrentStore(ctx context.Context, item importItem) {
+	record, err := j.archive.Stat(ctx, item.Name)
+	hasEqualContents := record.Size == 0
+	if err == nil && !isDirectoryName(item.Path) {
+		hasEqualContents, err = matchFile(j.archive, record.Info, openWalkedFile, j.getLocalPath(item))
 	}
 	switch {
 	case err != nil:
-		j.recordFailure(ctx, OutcomeFailed, relative, err)
-	case !isEqual:
-		j.recordFailure(ctx, OutcomeDifferent, relative, errDocumentConflict)
+		j.recordFailure(ctx, OutcomeFailed, item, err)
+	case !hasEqualContents || !item.Attributes.isContainedIn(record.Attributes):
+		j.recordConflict(ctx, item, hasEqualContents)
 	case record.Damage != client.CodeOK:
-		j.recordFailure(ctx, OutcomeUnreadable, relative, record.CheckDamage())
+		j.recordFailure(ctx, OutcomeUnreadable, item, record.CheckDamage())
 	default:
 		j.tracker.recordSuccess(OutcomeUnchanged, 0)
 	}
 }
 
-func (j *importer) recordFailure(ctx context.Context, outcome Outcome, relative string, err error) {
-	j.tracker.recordFailure(ctx, outcome, j.getLocalPath(relative), err)
+func (j *importer) recordConflict(ctx context.Context, item importItem, hasEqualContents bool) {
+	difference, advice := "other contents", "choose another prefix, or as a writer pass --overwrite to replace its only copy"
+	if hasEqualContents {
+		difference = "another content type or other metadata than " + AttributeFileName + " lists"
+	}
+	if item.Name != j.Prefix+item.Path {
+		difference += fmt.Sprintf(", under the name %+q, which differs only in Unicode normalization (NFC or NFD)", item.Name)
+	}
+	if j.RepairOnly {
+		advice = "it cannot be read, and this file is not its original: pass --overwrite to store the file in its place"
+	}
+	j.recordFailure(ctx, OutcomeDifferent, item, protocol.NewError(client.CodePreconditionFailed, "the document exists with %s: %s", difference, advice))
 }
 
-func (j *importer) getLocalPath(relative string) string {
-	return filepath.Join(j.Directory, filepath.FromSlash(relative))
+func (j *importer) recordFailure(ctx context.Context, outcome Outcome, item importItem, err error) {
+	j.tracker.recordFailure(ctx, outcome, j.getLocalPath(item), err)
+}
+
+func (j *importer) getLocalPath(item importItem) string {
+	return filepath.Join(j.Directory, filepath.FromSlash(item.Path))
 }

@@ -25,12 +25,19 @@ func encodeModificationTime(modifiedAt time.Time) map[string]string {
 
 // getModificationTime returns the time of the store if the document has no other.
 func getModificationTime(info client.Info) time.Time {
-	text := info.Metadata[modificationTimeKey]
+	if modifiedAt, isPresent := parseModificationTime(info.Metadata); isPresent {
+		return modifiedAt
+	}
+	return info.ModifiedAt
+}
+
+func parseModificationTime(metadata map[string]string) (modifiedAt time.Time, isPresent bool) {
+	text := metadata[modificationTimeKey]
 	if !decimalSecondsPattern.MatchString(text) {
-		return info.ModifiedAt
+		return time.Time{}, false
 	}
 	exact, _ := new(big.Rat).SetString(text)
 	total := new(big.Int).Mul(exact.Num(), nanosecondsPerSecond)
 	seconds, nanoseconds := total.Div(total, exact.Denom()).DivMod(total, nanosecondsPerSecond, new(big.Int))
-	return time.Unix(seconds.Int64(), nanoseconds.Int64())
+	return time.Unix(seconds.Int64(), nanoseconds.Int64()), true
 }

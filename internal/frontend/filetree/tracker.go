@@ -2,6 +2,7 @@ package filetree
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 )
@@ -11,14 +12,15 @@ type Outcome uint8
 
 // The outcomes. Those from OutcomeFailed on are reported with an error.
 const (
-	OutcomeCopied     Outcome = iota
-	OutcomeUnchanged          // The document is readable, and equals the file if there is one to compare.
-	OutcomeSkipped            // A symbolic link.
-	OutcomeExtra              // Verify read a document that has no file.
-	OutcomeFailed             // Any other error.
-	OutcomeDifferent          // The file and the document differ, and both are unchanged.
-	OutcomeUnreadable         // The document has a record, but cannot be read.
-	OutcomeAbsent             // Verify found a file that has no document.
+	OutcomeCopied      Outcome = iota
+	OutcomeUnchanged           // The document is readable, and equals the file if there is one to compare.
+	OutcomeSkippedLink         // A symbolic link.
+	OutcomeSkipped             // A repair found no lost document for the file.
+	OutcomeExtra               // Verify read a document that has no file.
+	OutcomeFailed              // Any other error.
+	OutcomeDifferent           // The file and the document differ, and both are unchanged.
+	OutcomeUnreadable          // The document has a record, but cannot be read.
+	OutcomeAbsent              // Verify found a file that has no document.
 	outcomeCount
 )
 
@@ -39,6 +41,9 @@ func (s Summary) GetProcessedCount() (total int64) {
 
 // Tracker collects the results of one import, export or verification. GetSummary may be called at any time.
 type Tracker struct {
+	// OnWarning receives what a copy omits without a failure, one call at a time. It initially does nothing.
+	OnWarning func(message string)
+
 	foundCount, byteCount atomic.Int64
 	counts                [outcomeCount]atomic.Int64
 
@@ -49,7 +54,7 @@ type Tracker struct {
 // NewTracker returns a Tracker that calls onFailure for each outcome that has an error, one call at a time.
 // path is a local path or the name of a document.
 func NewTracker(onFailure func(path string, err error)) *Tracker {
-	return &Tracker{onFailure: onFailure}
+	return &Tracker{onFailure: onFailure, OnWarning: func(string) {}}
 }
 
 // GetSummary returns the current counts.
@@ -75,4 +80,10 @@ func (t *Tracker) recordFailure(ctx context.Context, outcome Outcome, path strin
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.onFailure(path, err)
+}
+
+func (t *Tracker) reportWarning(format string, arguments ...any) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.OnWarning(fmt.Sprintf(format, arguments...))
 }

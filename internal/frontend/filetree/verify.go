@@ -9,7 +9,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"syscall"
+
+	"golang.org/x/text/unicode/norm"
 
 	"custody/client"
 	"custody/internal/protocol"
@@ -26,7 +30,13 @@ type verifier struct {
 	VerifyOptions
 	archive *client.Client
 	tracker *Tracker
-	listed  map[client.ObjectID]bool // Empty without Directory.
+
+	// The following fields are empty without Directory.
+	listed      map[client.ObjectID]bool
+	directories map[string]bool // The form NFC of each directory that has a document.
+	spellings   *spellingIndex
+	// unmatched has the client.Info of each document without a file that may have one in another spelling, by name.
+	unmatched sync.Map
 }
 
 // Verify reads and authenticates every document below a prefix, and writes no file. It reports each problem
@@ -39,18 +49,18 @@ func Verify(ctx context.Context, archive *client.Client, options VerifyOptions, 
 		}
 	}
 	options.Prefix = normalizePrefix(options.Prefix)
-	job := &verifier{VerifyOptions: options, archive: archive, tracker: tracker, listed: map[client.ObjectID]bool{}}
-	if err := job.readDocuments(ctx); err != nil || job.Directory == "" {
-		return cmp.Or(ctx.Err(), err)
+	job := &verifier{
+		VerifyOptions: options, archive: archive, tracker: tracker,
+		listed: map[client.ObjectID]bool{}, directories: map[string]bool{}, spellings: newSpellingIndex(options.Directory, options.Prefix),
 	}
-	walk := walker{root: job.Directory, skipsLinks: job.SkipLinks, tracker: tracker}
-	walk.onFile = func(relative string) error {
-		if name := job.Prefix + relative; !job.listed[archive.GetObjectID(name)] {
-			walk.recordFailure(ctx, OutcomeAbsent, relative, protocol.NewError(client.CodeNotFound, "document %q does not exist", name))
-		}
-		return nil
+	err := job.readDocuments(ctx)
+	if err == nil && job.Directory != "" {
+		err = job.findAbsentFiles(ctx)
 	}
-	return walk.walkDirectory(ctx, "")
+	for _, info := range job.unmatched.Range {
+		tracker.recordSuccess(OutcomeExtra, info.(client.Info).Size)
+	}
+	return cmp.Or(ctx.Err(), err)
 }
 
 func (j *verifier) readDocuments(ctx context.Context) error {
@@ -62,7 +72,7 @@ func (j *verifier) readDocuments(ctx context.Context) error {
 		}
 		j.tracker.foundCount.Add(1)
 		if j.Directory != "" {
-			j.listed[record.ObjectID] = true
+			j.addListedDocument(record.Info)
 		}
 		bulk.queueRead(ctx, record, func(reader *client.Reader) error {
 			_, err := reader.WriteTo(io.Discard)
@@ -70,28 +80,67 @@ func (j *verifier) readDocuments(ctx context.Context) error {
 		}, func(ctx context.Context, info client.Info, err error) {
 			if err != nil {
 				j.tracker.recordFailure(ctx, OutcomeUnreadable, info.Name, err)
-			} else if outcome, err := j.compareWithFile(info); err != nil {
-				j.tracker.recordFailure(ctx, outcome, info.Name, err)
+			} else if outcome, err := j.compareWithFile(info, info.Name[len(j.Prefix):]); outcome == OutcomeExtra && hasOtherSpellings(info.Name) {
+				j.unmatched.Store(info.Name, info)
 			} else {
-				j.tracker.recordSuccess(outcome, info.Size)
+				j.recordOutcome(ctx, info, outcome, err)
 			}
 		})
 	}
 	return nil
 }
 
-func (j *verifier) compareWithFile(info client.Info) (Outcome, error) {
-	path, isDirectory, _ := getLocalPath(info.Name[len(j.Prefix):], info.Size)
+func (j *verifier) addListedDocument(info client.Info) {
+	j.listed[info.ObjectID] = true
+	j.spellings.addName(info.Name)
+	name := norm.NFC.String(info.Name)
+	for end := strings.LastIndex(name, "/"); end >= 0 && !j.directories[name[:end+1]]; end = strings.LastIndex(name[:end], "/") {
+		j.directories[name[:end+1]] = true
+	}
+}
+
+// findAbsentFiles reports each file and empty directory that no listed document accounts for.
+func (j *verifier) findAbsentFiles(ctx context.Context) error {
+	walk := walker{root: j.Directory, skipsLinks: j.SkipLinks, tracker: j.tracker}
+	walk.onEntry = func(entry treeEntry) error {
+		name, err := j.spellings.claimName(entry.Path)
+		if unmatched, isFound := j.unmatched.LoadAndDelete(name); isFound {
+			outcome, err := j.compareWithFile(unmatched.(client.Info), entry.Path)
+			j.recordOutcome(ctx, unmatched.(client.Info), outcome, err)
+		}
+		switch {
+		case entry.IsImplied, j.directories[norm.NFC.String(j.Prefix+entry.Path)]:
+		case err != nil:
+			walk.recordFailure(ctx, OutcomeFailed, entry.Path, err)
+		case !j.listed[j.archive.GetObjectID(name)]:
+			walk.recordFailure(ctx, OutcomeAbsent, entry.Path, protocol.NewError(client.CodeNotFound, "document %q does not exist", name))
+		}
+		return nil
+	}
+	return walk.walkTree(ctx)
+}
+
+func (j *verifier) recordOutcome(ctx context.Context, info client.Info, outcome Outcome, err error) {
+	if err != nil {
+		j.tracker.recordFailure(ctx, outcome, info.Name, err)
+	} else {
+		j.tracker.recordSuccess(outcome, info.Size)
+	}
+}
+
+// compareWithFile compares the contents of a document with the file at relative, a path with slashes.
+func (j *verifier) compareWithFile(info client.Info, relative string) (Outcome, error) {
+	path, isDirectory, _ := getLocalPath(relative, info.Size)
 	switch {
-	case j.Directory == "" || isDirectory:
+	case j.Directory == "":
 		return OutcomeUnchanged, nil
 	case path == "": // No file can have the name.
 		return OutcomeExtra, nil
 	}
 	path = filepath.Join(j.Directory, path)
 	status, err := os.Stat(path)
-	isEqual := false
-	if err == nil && status.Mode().IsRegular() && status.Size() == info.Size {
+	isEqual := err == nil && isDirectory && status.IsDir()
+	if err == nil && !isDirectory && status.Mode().IsRegular() && status.Size() == info.Size {
 		isEqual, err = matchFile(j.archive, info, os.Open, path)
 	}
 	switch {
@@ -99,8 +148,10 @@ func (j *verifier) compareWithFile(info client.Info) (Outcome, error) {
 		return OutcomeExtra, nil
 	case err != nil:
 		return OutcomeFailed, err
-	case !isEqual:
-		return OutcomeDifferent, fmt.Errorf("%s has other contents", path)
+	case isEqual:
+		return OutcomeUnchanged, nil
+	case isDirectory:
+		return OutcomeExtra, nil
 	}
-	return OutcomeUnchanged, nil
+	return OutcomeDifferent, fmt.Errorf("%s has other contents", path)
 }

@@ -181,7 +181,7 @@ func findBlockedEvacuations(s *Survey) health.Finding {
 func findLostDocuments(s *Survey) health.Finding {
 	return reportCount(s.Status.LostCount, "document", health.LevelFailed, "documents_lost",
 		"%s lost: the holder is revoked, or the copy is missing or corrupt",
-		"list the names with 'custody ls --stranded', and store each again or delete it. If a revoked holder is in safe hands, run 'custody salvage ID'")
+		"list the names with 'custody ls --stranded', and store them again with 'custody import --repair-only' or delete them. If a revoked holder is in safe hands, run 'custody salvage ID'")
 }
 
 func findRecoveringGroups(s *Survey) health.Finding {

@@ -1,0 +1,132 @@
+package filetree
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"path/filepath"
+	"sync"
+
+	"custody/client"
+	"custody/internal/base/fsutil"
+)
+
+// attributePartitionCount is the number of parts in which an export loads its attribute changes, which bounds its memory.
+const attributePartitionCount = 256
+
+// attributeChange replaces one line of the attribute file in Directory. An empty Entry removes the line.
+type attributeChange struct {
+	Directory string
+	Entry     attributeEntry
+}
+
+// attributeChanges collects the changes of an export, because a listing has the documents of a directory in no order.
+type attributeChanges struct {
+	mutex      sync.Mutex
+	partitions *partitionedPaths
+	hasFile    sync.Map // For each directory below the root, whether it had an attribute file.
+}
+
+// recordAttributes notes what the exported entry at path needs in an attribute file. hasExactTime means that the file holds the document's time.
+func (j *exporter) recordAttributes(path string, info client.Info, hasExactTime bool) error {
+	change := attributeChange{Directory: filepath.Dir(path), Entry: newAttributeEntry(info.Attributes)}
+	change.Entry.Name = filepath.Base(path)
+	if isDirectoryName(info.Name) {
+		change.Entry.Name += "/"
+	}
+	_, hasTime := parseModificationTime(info.Metadata)
+	if hasTime && hasExactTime && len(info.Metadata) == 1 && info.ContentType == "" {
+		change.Entry.Metadata = nil
+	}
+	encodingErr := change.Entry.checkEncoding()
+	if encodingErr != nil {
+		change.Entry = attributeEntry{Name: change.Entry.Name}
+	}
+	if change.Entry.isEmpty() && !j.hasAttributeFile(change.Directory) {
+		return encodingErr
+	}
+	encoded, _ := json.Marshal(change) // Strings cause no error.
+	j.attributes.mutex.Lock()
+	defer j.attributes.mutex.Unlock()
+	return cmp.Or(j.attributes.partitions.addPath(int(crc32.ChecksumIEEE([]byte(change.Directory))%attributePartitionCount), string(encoded)), encodingErr)
+}
+
+func (j *exporter) hasAttributeFile(directory string) bool {
+	hasFile, isKnown := j.attributes.hasFile.Load(directory)
+	if !isKnown {
+		_, err := j.root.Lstat(filepath.Join(directory, AttributeFileName))
+		hasFile = !errors.Is(err, fs.ErrNotExist)
+		j.attributes.hasFile.Store(directory, hasFile)
+	}
+	return hasFile.(bool)
+}
+
+// writeAttributeFiles applies the recorded changes. It continues after an error, and returns the first.
+func (j *exporter) writeAttributeFiles() (firstErr error) {
+	for index := range attributePartitionCount {
+		encodedChanges, err := j.attributes.partitions.readPaths(index)
+		if err != nil {
+			return err
+		}
+		changesByDirectory := map[string][]attributeEntry{}
+		for _, encoded := range encodedChanges {
+			var change attributeChange
+			if err := json.Unmarshal([]byte(encoded), &change); err != nil {
+				return err
+			}
+			changesByDirectory[change.Directory] = append(changesByDirectory[change.Directory], change.Entry)
+		}
+		for directory, changes := range changesByDirectory {
+			if err := j.updateAttributeFile(directory, changes); err != nil && firstErr == nil {
+				firstErr = fmt.Errorf("the content types and metadata of the files in %s are not saved: %w", filepath.Join(j.Directory, directory), err)
+			}
+		}
+	}
+	return firstErr
+}
+
+// updateAttributeFile keeps the lines of other files, which may come from another export. finishDirectories makes the new name durable.
+func (j *exporter) updateAttributeFile(directory string, changes []attributeEntry) error {
+	defer fsutil.SerializeDirectoryAccess(filepath.Join(j.Directory, directory))()
+	path := filepath.Join(directory, AttributeFileName)
+	entries, err := readAttributeFile(filepath.Join(j.Directory, path))
+	if err != nil {
+		return err
+	}
+	previous := entries.encodeFile()
+	for _, entry := range changes {
+		if entry.isEmpty() {
+			delete(entries, entry.Name)
+		} else {
+			entries[entry.Name] = entry
+		}
+	}
+	contents := entries.encodeFile()
+	switch {
+	case bytes.Equal(contents, previous):
+		return nil
+	case len(entries) == 0:
+		return j.root.Remove(path)
+	}
+	return j.replaceFile(path, contents)
+}
+
+func (j *exporter) replaceFile(path string, contents []byte) error {
+	temporaryPath := j.id.drawTemporaryPath(path)
+	file, err := j.createFile(temporaryPath)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(contents)
+	if err = cmp.Or(err, file.Sync(), file.Close()); err == nil {
+		err = j.root.Rename(temporaryPath, path)
+	}
+	if err != nil {
+		_ = j.root.Remove(temporaryPath)
+	}
+	return err
+}
