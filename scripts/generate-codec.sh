@@ -4,4 +4,4 @@ set -euo pipefail
 cd "$(dirname "$0")/../internal/protocol"
 struct_names=$(sed -nE 's/^type ([A-Z][A-Za-z0-9]*) struct.*/\1/p' ./*.go | sort | tr '\n' ' ')
 go tool msgp -file . -o codec_gen.go -io=false -tests=false \
-  -d 'ignore Payload Operation Message Command' -d "vartuple $struct_names" >/dev/null
+  -d 'ignore Payload Operation Message Command AlwaysTrue' -d "vartuple $struct_names" >/dev/null

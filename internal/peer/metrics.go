@@ -63,7 +63,7 @@ func (p *Peer) collectMetrics(output chan<- prometheus.Metric) {
 	sink := metricSink(output)
 	output <- prometheus.MustNewConstMetric(
 		prometheus.NewDesc("custody_peer_info", "Identity and state of the peer.", []string{"id", "state", "version"}, nil),
-		prometheus.GaugeValue, 1, status.Record.ID.String(), status.Record.State.String(), status.Record.SoftwareVersion)
+		prometheus.GaugeValue, 1, status.Record.ID.String(), status.Record.State.String(), status.Record.GetRelease())
 	sink.addGauge("epoch_seconds", "Time within which every object should change holder.", epoch.Seconds())
 	sink.addFlag("rotation_paused", "1 if the administrator has paused rotation.", isPaused)
 	sink.addFlag("evacuating", "1 in danger, under an alert, or while leaving.", status.IsEvacuating)

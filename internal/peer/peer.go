@@ -144,8 +144,9 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 	address := chooseAddress(p.config.Settings, bound, p.table, p.GetID())
 	self := protocol.PeerRecord{
 		ID: p.GetID(), Revision: contents.revision, Address: address, State: contents.state,
-		Domain: cmp.Or(p.disk.Invitation.Domain, chooseDefaultDomain(address, p.table, p.GetID())), SoftwareVersion: version.Get(),
-		Reachability: chooseReachability(bound, p.table, p.GetID()),
+		Domain:          cmp.Or(p.disk.Invitation.Domain, chooseDefaultDomain(address, p.table, p.GetID())),
+		SoftwareVersion: protocol.DescribeSoftware(version.Get(), protocol.NewestFormat),
+		Reachability:    chooseReachability(bound, p.table, p.GetID()),
 	}
 	if err := directory.ValidatePeer(self); err != nil {
 		return err

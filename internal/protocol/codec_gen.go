@@ -3551,6 +3551,34 @@ func (z FinishRecovery) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z FormatVersion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FormatVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = FormatVersion(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FormatVersion) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Generation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint32(o, uint32(z))
@@ -4604,8 +4632,8 @@ func (z *GroupResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupStates) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
 	for za0001 := range z.Replicas {
 		o, err = z.Replicas[za0001].MarshalMsg(o)
@@ -4622,8 +4650,17 @@ func (z *GroupStates) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.SupportsKeptVersions)
-	o = msgp.AppendBool(o, z.SupportsExtendedEvidence)
+	o, err = z.SupportsKeptVersions.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SupportsKeptVersions")
+		return
+	}
+	o, err = z.SupportsExtendedEvidence.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SupportsExtendedEvidence")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.SupportedFormat))
 	return
 }
 
@@ -4678,7 +4715,7 @@ func (z *GroupStates) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SupportsKeptVersions, bts, err = msgp.ReadBoolBytes(bts)
+		bts, err = z.SupportsKeptVersions.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SupportsKeptVersions")
 			return
@@ -4686,10 +4723,22 @@ func (z *GroupStates) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SupportsExtendedEvidence, bts, err = msgp.ReadBoolBytes(bts)
+		bts, err = z.SupportsExtendedEvidence.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SupportsExtendedEvidence")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SupportedFormat")
+				return
+			}
+			z.SupportedFormat = FormatVersion(zb0004)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -4716,15 +4765,15 @@ func (z *GroupStates) Msgsize() (s int) {
 	for za0002 := range z.Claims {
 		s += z.Claims[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += z.SupportsKeptVersions.Msgsize() + z.SupportsExtendedEvidence.Msgsize() + msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendInt64(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
 	o = msgp.AppendUint64(o, z.HandoffCount)
@@ -4760,6 +4809,7 @@ func (z *GroupStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.KeptHolders {
 		o = msgp.AppendUint64(o, uint64(z.KeptHolders[za0003]))
 	}
+	o = msgp.AppendUint8(o, uint8(z.Format))
 	return
 }
 
@@ -4967,6 +5017,18 @@ func (z *GroupStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0008 uint8
+			zb0008, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
+			}
+			z.Format = FormatVersion(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4989,7 +5051,7 @@ func (z *GroupStatus) Msgsize() (s int) {
 	for za0002 := range z.Transfers {
 		s += z.Transfers[za0002].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.KeptHolders) * (msgp.Uint64Size))
+	s += msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.KeptHolders) * (msgp.Uint64Size)) + msgp.Uint8Size
 	return
 }
 
@@ -7818,8 +7880,8 @@ func (z Member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MergeSurvivor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Witness.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Witness")
@@ -7889,6 +7951,7 @@ func (z *MergeSurvivor) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint8(o, uint8(z.Format))
 	return
 }
 
@@ -8165,6 +8228,18 @@ func (z *MergeSurvivor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0016 uint8
+			zb0016, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
+			}
+			z.Format = FormatVersion(zb0016)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8203,6 +8278,7 @@ func (z *MergeSurvivor) Msgsize() (s int) {
 	for za0010 := range z.HistorySpanEnds {
 		s += z.HistorySpanEnds[za0010].Msgsize()
 	}
+	s += msgp.Uint8Size
 	return
 }
 
@@ -8542,8 +8618,8 @@ func (z OfferRelayLeg) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
@@ -8568,6 +8644,7 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.DomainPeers {
 		o = msgp.AppendUint64(o, uint64(z.DomainPeers[za0003]))
 	}
+	o = msgp.AppendUint8(o, uint8(z.Format))
 	return
 }
 
@@ -8763,6 +8840,18 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0011 uint8
+			zb0011, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
+			}
+			z.Format = FormatVersion(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8777,7 +8866,7 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Order) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.Domain) + msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.PackedPeers) + msgp.BytesPrefixSize + len(z.UpheldOrders) + msgp.BytesPrefixSize + len(z.SealedCredentials) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ClearedAlerts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.DomainPeers) * (msgp.Uint64Size))
+	s = 3 + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.Domain) + msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.PackedPeers) + msgp.BytesPrefixSize + len(z.UpheldOrders) + msgp.BytesPrefixSize + len(z.SealedCredentials) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ClearedAlerts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.DomainPeers) * (msgp.Uint64Size)) + msgp.Uint8Size
 	return
 }
 
@@ -11542,6 +11631,54 @@ func (z *RaftPacket) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z RaiseFormat) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint8(o, uint8(z.Version))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RaiseFormat) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+			z.Version = FormatVersion(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RaiseFormat) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Reachability) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -12616,8 +12753,8 @@ func (z *RecordWatermarks) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoverGroup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LostMembers)))
@@ -12638,6 +12775,7 @@ func (z *RecoverGroup) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.MayBeForked)
 	o = msgp.AppendBool(o, z.AcceptsLostWrites)
+	o = msgp.AppendUint8(o, uint8(z.Format))
 	return
 }
 
@@ -12732,6 +12870,18 @@ func (z *RecoverGroup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint8
+			zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
+			}
+			z.Format = FormatVersion(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12754,7 +12904,7 @@ func (z *RecoverGroup) Msgsize() (s int) {
 	for za0002 := range z.AwaitedWitnesses {
 		s += z.AwaitedWitnesses[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
@@ -13144,13 +13294,22 @@ func (z *RenewCertificate) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ReplicaCount) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ReplicaCount) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt(o, z.Count)
-	o = msgp.AppendBool(o, z.SupportsKeptVersions)
-	o = msgp.AppendBool(o, z.SupportsExtendedEvidence)
+	o, err = z.SupportsKeptVersions.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SupportsKeptVersions")
+		return
+	}
+	o, err = z.SupportsExtendedEvidence.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SupportsExtendedEvidence")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.SupportedFormat))
 	return
 }
 
@@ -13171,7 +13330,7 @@ func (z *ReplicaCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SupportsKeptVersions, bts, err = msgp.ReadBoolBytes(bts)
+		bts, err = z.SupportsKeptVersions.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SupportsKeptVersions")
 			return
@@ -13179,10 +13338,22 @@ func (z *ReplicaCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SupportsExtendedEvidence, bts, err = msgp.ReadBoolBytes(bts)
+		bts, err = z.SupportsExtendedEvidence.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SupportsExtendedEvidence")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SupportedFormat")
+				return
+			}
+			z.SupportedFormat = FormatVersion(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -13200,8 +13371,8 @@ func (z *ReplicaCount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ReplicaCount) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+func (z *ReplicaCount) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + z.SupportsKeptVersions.Msgsize() + z.SupportsExtendedEvidence.Msgsize() + msgp.Uint8Size
 	return
 }
 
@@ -13419,8 +13590,8 @@ func (z *ReplicaReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -13440,7 +13611,11 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Term)
-	o = msgp.AppendBool(o, z.SupportsKeptVersions)
+	o, err = z.SupportsKeptVersions.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SupportsKeptVersions")
+		return
+	}
 	o = msgp.AppendBool(o, z.IsUntrusted)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedPeers)))
 	for za0002 := range z.AwaitedPeers {
@@ -13462,6 +13637,8 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.HasFailedCheck)
 	o = msgp.AppendBool(o, z.AcceptsRollbackEvidence)
+	o = msgp.AppendUint8(o, uint8(z.Format))
+	o = msgp.AppendUint8(o, uint8(z.SupportedFormat))
 	return
 }
 
@@ -13559,7 +13736,7 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.SupportsKeptVersions, bts, err = msgp.ReadBoolBytes(bts)
+		bts, err = z.SupportsKeptVersions.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "SupportsKeptVersions")
 			return
@@ -13689,6 +13866,30 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0009 uint8
+			zb0009, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format")
+				return
+			}
+			z.Format = FormatVersion(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0010 uint8
+			zb0010, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SupportedFormat")
+				return
+			}
+			z.SupportedFormat = FormatVersion(zb0010)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13707,11 +13908,11 @@ func (z *ReplicaState) Msgsize() (s int) {
 	for za0001 := range z.Watermarks {
 		s += z.Watermarks[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s += msgp.Uint64Size + z.SupportsKeptVersions.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0003 := range z.MemberWatermarks {
 		s += z.MemberWatermarks[za0003].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 

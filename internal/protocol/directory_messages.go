@@ -35,7 +35,7 @@ type PeerRecord struct {
 	Address         string
 	Domain          string // Failure domain.
 	State           PeerState
-	SoftwareVersion string
+	SoftwareVersion string // A result of DescribeSoftware, or only the release for a peer of FormatBase.
 	Reachability    Reachability
 	Fault           RefusalReason // The fault of its own for which the peer accepts nothing, if any.
 	// AbsentSince is the time at which other peers found that this revision does not answer, or zero.
@@ -58,11 +58,12 @@ const (
 	OrderCredentials                      // Has no effect on peers. It carries SealedCredentials to the other administrators.
 	OrderSalvage                          // Lets the revoked peer Peers[0] hand its current copies to Peers[1], or no longer if that is zero.
 	OrderSuspend                          // Denies the connections of the administrators in Peers, and voids none of their orders. Only the authority signs it.
+	OrderFormat                           // Raises the target version of the archive to Format.
 )
 
 var orderKindNames = map[OrderKind]string{
 	OrderSettings: "settings", OrderAlert: "alert", OrderClearAlert: "clear_alert", OrderDrain: "drain", OrderRevoke: "revoke",
-	OrderCredentials: "credentials", OrderSalvage: "salvage", OrderSuspend: "suspend",
+	OrderCredentials: "credentials", OrderSalvage: "salvage", OrderSuspend: "suspend", OrderFormat: "format",
 }
 
 func (k OrderKind) String() string { return getEnumName(orderKindNames, k) }
@@ -88,6 +89,8 @@ type Order struct {
 	ClearedAlerts []uint64
 	// DomainPeers, in OrderAlert, are those of Peers that are named because they were in Domain.
 	DomainPeers []PeerID
+	// Format is the target version of an OrderFormat.
+	Format FormatVersion
 }
 
 // SignedOrder is an encoded Order with its Ed25519 signature by Order.Signer.

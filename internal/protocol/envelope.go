@@ -93,6 +93,9 @@ func decodeMessage(buffer []byte, allowsContainer bool) (Message, []byte, error)
 		}
 	}
 	rest, err := message.UnmarshalMsg(buffer)
+	if raise, isRaise := message.(*RaiseFormat); isRaise && err == nil {
+		err = raise.Version.CheckSupport()
+	}
 	return message, rest, err
 }
 

@@ -45,7 +45,7 @@ func fillFields(value reflect.Value, counter *uint8) {
 		value.Set(reflect.ValueOf(&Abort{Transfer: 1}))
 	case reflect.Bool:
 		*counter++
-		value.SetBool(*counter%2 == 1)
+		value.SetBool(*counter%2 == 1 || value.Type() == reflect.TypeFor[AlwaysTrue]())
 	case reflect.String:
 		*counter++
 		value.SetString(fmt.Sprint(*counter))
@@ -128,9 +128,9 @@ func TestAppendedFieldsOfStoredStructsKeepTheirOrder(t *testing.T) {
 	expectFixturesDecode(t, "testdata/stored_structs.json")
 }
 
-// These fixtures are the shorter encodings that peers of release 71a83a0 send. -update-fixtures does not rewrite them.
+// These fixtures are the shorter encodings that peers of release c229af4 send. -update-fixtures does not rewrite them.
 func TestReleasedStructsDecodeToTheSameFields(t *testing.T) {
-	expectFixturesDecode(t, "testdata/structs_71a83a0.json")
+	expectFixturesDecode(t, "testdata/structs_c229af4.json")
 }
 
 func TestCurrentStructsDecodeToTheSameFields(t *testing.T) {

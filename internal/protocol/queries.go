@@ -250,9 +250,10 @@ type GroupStatus struct {
 	Recovering           bool
 	Holders              []HolderLoad
 	Transfers            []TransferStatus
-	NamelessCount        int64    // Records of adopted objects whose header no recovery has read.
-	KeepsVersions        bool     // As in LedgerSnapshot.
-	KeptHolders          []PeerID // With IncludeHolders, the holder of each kept version. Holders lists it too, without counting that version.
+	NamelessCount        int64         // Records of adopted objects whose header no recovery has read.
+	KeepsVersions        bool          // As in LedgerSnapshot.
+	KeptHolders          []PeerID      // With IncludeHolders, the holder of each kept version. Holders lists it too, without counting that version.
+	Format               FormatVersion // Of the ledger.
 }
 
 // HolderLoad counts one holder's objects in one group.

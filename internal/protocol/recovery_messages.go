@@ -22,8 +22,9 @@ type PollGroups struct {
 type GroupStates struct {
 	Replicas                 []ReplicaState
 	Claims                   []GenerationClaim // The last one of each group.
-	SupportsKeptVersions     bool              // As in ReplicaState.
-	SupportsExtendedEvidence bool              // As in ReplicaCount.
+	SupportsKeptVersions     AlwaysTrue
+	SupportsExtendedEvidence AlwaysTrue
+	SupportedFormat          FormatVersion // The newest that the peer supports.
 }
 
 // ClaimGenerations asks a peer to grant claims. The reply is ClaimGrants, once the grants are durable.
@@ -68,6 +69,8 @@ type MergeSurvivor struct {
 	Histories             []WriteHistory
 	Outcomes, KeyOutcomes []RequestOutcome
 	HistorySpanEnds       []HistoryPoint // As in LedgerSnapshot, in the first and the last page.
+
+	Format FormatVersion // Of the witness's ledger. A group with a lower version refuses the page.
 }
 
 // WriteHistory lists every store and delete that a replica has applied in one generation, from Start through Applied.

@@ -12,8 +12,9 @@ type kind uint8
 
 type registration struct {
 	kind      kind
-	roles     Role     // The roles that may send the message as a request.
-	standings Standing // The restricted standings in which they may.
+	roles     Role          // The roles that may send the message as a request.
+	standings Standing      // The restricted standings in which they may.
+	format    FormatVersion // The version that introduced the message.
 	create    func() Message
 }
 
@@ -24,7 +25,7 @@ func register[Struct any, Pointer interface {
 	return registration{kind: tag, roles: roles, create: func() Message { return Pointer(new(Struct)) }}
 }
 
-// custodyRegistrations uses kinds 1 to 99.
+// custodyRegistrations uses kinds 1 to 79.
 var custodyRegistrations = []registration{
 	register[Error](1, noRoles),
 	register[Done](2, noRoles),
@@ -88,7 +89,7 @@ var custodyRegistrations = []registration{
 }
 
 var registrationsByKind, registrationsByType = indexRegistrations(
-	slices.Concat(custodyRegistrations, linkRegistrations, readRegistrations, viewRegistrations, directoryRegistrations, peerRegistrations, identityRegistrations, recoveryRegistrations, reachabilityRegistrations, membershipRegistrations))
+	slices.Concat(custodyRegistrations, formatRegistrations, linkRegistrations, readRegistrations, viewRegistrations, directoryRegistrations, peerRegistrations, identityRegistrations, recoveryRegistrations, reachabilityRegistrations, membershipRegistrations))
 
 func indexRegistrations(entries []registration) (map[kind]registration, map[reflect.Type]registration) {
 	byKind, byType := map[kind]registration{}, map[reflect.Type]registration{}

@@ -114,16 +114,15 @@ type PollReplica struct {
 
 // ReplicaState describes the answering peer's replica. Replica is zero if it has none.
 type ReplicaState struct {
-	Replica    ReplicaID
-	Route      Route // The newest durably applied configuration.
-	LastTerm   uint64
-	LastIndex  uint64
-	IsRetired  bool
-	Leader     PeerID // Zero if unknown.
-	Watermarks []Watermark
-	Term       uint64 // The replica's current Raft term.
-	// SupportsKeptVersions means that the peer can replicate a ledger with LedgerSnapshot.KeepsVersions.
-	SupportsKeptVersions bool
+	Replica              ReplicaID
+	Route                Route // The newest durably applied configuration.
+	LastTerm             uint64
+	LastIndex            uint64
+	IsRetired            bool
+	Leader               PeerID // Zero if unknown.
+	Watermarks           []Watermark
+	Term                 uint64 // The replica's current Raft term.
+	SupportsKeptVersions AlwaysTrue
 	// IsUntrusted means that the replica cannot rule out a rollback of its disk yet. AwaitedPeers are the silent voters that it needs for that.
 	IsUntrusted  bool
 	AwaitedPeers []PeerID
@@ -144,6 +143,8 @@ type ReplicaState struct {
 	HasFailedCheck bool
 	// AcceptsRollbackEvidence means that the group has recently resumed from a reboot without a leader, as it would after a restore of all voters.
 	AcceptsRollbackEvidence bool
+	Format                  FormatVersion // Of the replica's ledger.
+	SupportedFormat         FormatVersion // The newest that the answering peer supports.
 }
 
 // UnlimitedUplink means that a measurement found no limit of the network.
@@ -157,10 +158,10 @@ type ProbeMembership struct {
 
 // ReplicaCount is the number of replicas that a peer runs.
 type ReplicaCount struct {
-	Count                int
-	SupportsKeptVersions bool // As in ReplicaState.
-	// SupportsExtendedEvidence means that the peer can replicate a ledger with LedgerSnapshot.HasExtendedEvidence.
-	SupportsExtendedEvidence bool
+	Count                    int
+	SupportsKeptVersions     AlwaysTrue
+	SupportsExtendedEvidence AlwaysTrue
+	SupportedFormat          FormatVersion // The newest that the peer supports.
 }
 
 // CreateReplica makes a peer create an empty replica. The reply is Member.
@@ -192,6 +193,8 @@ type RecoverGroup struct {
 	AwaitedWitnesses []Member
 	// MayBeForked means that the survivors may have continued a restored log, at positions that another history has used.
 	MayBeForked bool
-	// AcceptsLostWrites is required. An earlier release neither asks the administrator, nor looks for a fork.
+	// AcceptsLostWrites is the administrator's consent, without which the peer refuses.
 	AcceptsLostWrites bool
+	// Format is the highest version of any survivor's ledger. The generation starts with at least that version.
+	Format FormatVersion
 }

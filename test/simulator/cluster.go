@@ -22,6 +22,8 @@ var orderKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 // shape is the size of a simulated archive.
 type shape struct {
+	startsAtBaseFormat bool // As an archive that release c229af4 created.
+
 	peerCount, groupCount, witnessCount int
 	objectCount, clientCount            int
 	epoch                               time.Duration
@@ -98,7 +100,7 @@ func newCluster(world *simnet.World, size shape) *cluster {
 	c.IsCut, c.GetQueueDelay, c.ObserveSend = c.isLinkCut, c.getQueueDelay, c.oracle.checkSend
 	for _, bootstrapMember := range c.hosts {
 		bootstrapMember.contacts = c.bootstrapMembers
-		bootstrapMember.disk.records = witness.CreateBootstrapRecords(bootstrapMember.record.ID, c.bootstrapRoutes)
+		bootstrapMember.disk.records = witness.EncodeBootstrapRecords(bootstrapMember.record.ID, c.bootstrapRoutes, c.getInitialFormat())
 		bootstrapMember.startPeer()
 	}
 	for index := range size.objectCount {
@@ -114,8 +116,22 @@ func newCluster(world *simnet.World, size shape) *cluster {
 	return c
 }
 
+// initialFormatOrder is in the directory of every new archive.
+var initialFormatOrder = directory.SignOrder(orderKey, protocol.Order{Kind: protocol.OrderFormat, Format: protocol.NewestFormat})
+
+func (s shape) getInitialFormat() protocol.FormatVersion {
+	if s.startsAtBaseFormat {
+		return protocol.FormatBase
+	}
+	return protocol.NewestFormat
+}
+
 func (c *cluster) createTable(contacts []protocol.PeerRecord) *directory.Table {
 	table := directory.NewTable(c.archive)
+	if !c.startsAtBaseFormat {
+		_, err := table.MergeOrder(initialFormatOrder)
+		c.assertNoError(err)
+	}
 	for _, record := range contacts {
 		table.MergePeer(record)
 	}

@@ -75,6 +75,7 @@ func (c *cluster) addHost() *host {
 		// The low bits make traces readable, and the high bits spread peers over the ring of IDs.
 		ID:       protocol.PeerID(c.Random.Uint64()<<48 | uint64(index+1)),
 		Revision: revisionsPerBoot, Address: fmt.Sprintf("host%d:7100", index), Domain: fmt.Sprintf("domain%d", index%domainCount),
+		SoftwareVersion: protocol.DescribeSoftware("", protocol.NewestFormat),
 	}}
 	h.disk, h.watermarks = newDisk(h), watermarkMap{}
 	c.hosts, c.hostsByID[h.record.ID] = append(c.hosts, h), h

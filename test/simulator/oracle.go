@@ -101,8 +101,10 @@ func newOracle(c *cluster) *oracle {
 		origins: map[protocol.Generation]*ledger.Ledger{},
 	}
 	for _, route := range c.bootstrapRoutes {
+		initial := ledger.New(route)
+		initial.RaiseFormat(c.getInitialFormat())
 		o.groups = append(o.groups, &groupState{
-			ledger: ledger.New(route), position: route.Position, route: route,
+			ledger: initial, position: route.Position, route: route,
 			applied: map[protocol.Position]appliedState{}, prepared: map[protocol.TransferID]protocol.PendingTransfer{},
 			bootstrapMembers: map[protocol.Generation]protocol.Member{},
 		})

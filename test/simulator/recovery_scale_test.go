@@ -34,7 +34,7 @@ func (a *mockArchive) startPeer(id protocol.PeerID) {
 		request.Reply(&protocol.DirectoryDigests{})
 	})
 	reactor.Handle(r, func(request reactor.Request, _ *protocol.PollGroups) {
-		request.Reply(&protocol.GroupStates{SupportsExtendedEvidence: true})
+		request.Reply(&protocol.GroupStates{})
 	})
 	reactor.Handle(r, func(request reactor.Request, _ *protocol.PollReplica) { request.Reply(&protocol.ReplicaState{}) })
 	reactor.Handle(r, func(request reactor.Request, message *protocol.ClaimGenerations) {

@@ -237,37 +237,6 @@ func TestCreateKeepsTheCopyOfAnUnaskedPeer(t *testing.T) {
 	})
 }
 
-// The peers of an earlier release send replies that lack the appended fields.
-func TestRebuiltGroupHasOnlyUpgradedWitnesses(t *testing.T) {
-	t.Parallel()
-	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
-		survivor, isOutdated := c.listWitnesses()[0], map[*host]bool{}
-		c.destroyWitnesses(survivor)
-		for index, h := range c.listRunningHosts() {
-			isOutdated[h] = index%2 == 0 || h == survivor
-			reactor.Intercept(h.process.Reactor, func(request reactor.Request, probe *protocol.ProbeMembership, next func(reactor.Request, *protocol.ProbeMembership)) {
-				if isOutdated[h] {
-					request.Reply(&protocol.ReplicaCount{})
-				} else {
-					next(request, probe)
-				}
-			})
-		}
-		reactor.Intercept(survivor.process.Reactor, func(request reactor.Request, _ *protocol.PollGroups, _ func(reactor.Request, *protocol.PollGroups)) {
-			request.Reply(&protocol.GroupStates{Replicas: []protocol.ReplicaState{*survivor.node.Witness.GetReplicaState(0)}, SupportsExtendedEvidence: !isOutdated[survivor]})
-		})
-		run := c.startRecovery(survivor, recovery.Options{})
-		run.runThrough(recovery.StepBootstrap)
-		c.assertTrue(protocol.GetCode(run.getResult().Err) == protocol.CodeIneligible, "the result is %+v, expected a refusal", run.getResult())
-		isOutdated[survivor] = false
-		c.requirePlan().requireFinish()
-		c.waitUntil(repairTimeout, c.checkGroups)
-		for _, h := range c.listWitnesses() {
-			c.assertTrue(!isOutdated[h], "the group has recruited the outdated peer %s", h)
-		}
-	})
-}
-
 func TestReportShowsAGroupThatOpenedByItselfDuringTheRun(t *testing.T) {
 	t.Parallel()
 	runWithEachSurvivorRole(t, func(c *cluster, survivor *host) {

@@ -14,6 +14,7 @@ import (
 	"custody/internal/bench/homenet"
 	"custody/internal/bench/testbed"
 	"custody/internal/operator/admin"
+	"custody/internal/protocol"
 	"custody/test/breakpoint"
 	"custody/test/testassert"
 )
@@ -45,6 +46,8 @@ type Options struct {
 	ConfigurePeers func(peers []*Peer)
 	// Weight is the number of idle peers whose load equals that of the test. The default is PeerCount.
 	Weight int
+	// InitBinary, if not empty, is the executable of another release, whose init command creates the archive.
+	InitBinary string
 
 	homes *homenet.Population // Set by RunInHomes.
 }
@@ -81,6 +84,11 @@ func Start(t testing.TB, options Options) *Cluster {
 		config.Environment = []string{c.Breakpoints.GetEnvironment()}
 		config.Binary, err = buildBreakpointBinary()
 		testassert.RequireNoError(t, err)
+	}
+	if options.InitBinary != "" {
+		config.CreateArchive = func(ctx context.Context, layout admin.Layout, spec admin.ArchiveSpec) ([]protocol.PeerID, error) {
+			return createArchiveWith(ctx, options.InitBinary, layout, spec)
+		}
 	}
 	c.Archive, err = testbed.Create(t.Context(), config)
 	testassert.RequireNoError(t, err)

@@ -46,6 +46,8 @@ type Config struct {
 	// It excludes the proxy and the packet filter, and needs homenet.EnterPrivateNamespace.
 	Homes       *homenet.Population
 	Environment []string // KEY=VALUE pairs for every peer.
+	// CreateArchive, if not nil, replaces admin.CreateArchive.
+	CreateArchive func(context.Context, admin.Layout, admin.ArchiveSpec) ([]protocol.PeerID, error)
 }
 
 // Archive is a local archive. It is safe for concurrent use once Start has returned.
@@ -115,7 +117,11 @@ func (a *Archive) createBootstrapMembers(ctx context.Context, config Config) (er
 		hosts = append(hosts, host)
 		spec.BootstrapMembers = append(spec.BootstrapMembers, roster.BootstrapMember{Address: host.Advertise.String(), Domain: host.Listen.Addr().String()})
 	}
-	ids, err := admin.CreateArchive(ctx, a.Layout, spec)
+	createArchive := admin.CreateArchive
+	if config.CreateArchive != nil {
+		createArchive = config.CreateArchive
+	}
+	ids, err := createArchive(ctx, a.Layout, spec)
 	if err != nil {
 		return err
 	}

@@ -95,7 +95,7 @@ func (t *Table) decodeOrders(yield func(int32, *protocol.Order) bool) {
 	}
 }
 
-// applyOrder updates the effects and the eligible count. Only an order for a domain visits every peer.
+// applyOrder updates the effects and the eligible count. Only an order for a domain or a format visits every peer.
 func (t *Table) applyOrder(order *protocol.Order, index int32) {
 	rank := orderRank{serial: order.Serial, digest: t.orders[index].digest}
 	t.effects.lastSerial = max(t.effects.lastSerial, order.Serial)
@@ -107,6 +107,10 @@ func (t *Table) applyOrder(order *protocol.Order, index int32) {
 	}
 	for _, id := range order.Peers {
 		t.effects.applyToPeer(order, rank, id)
+	}
+	if order.Kind == protocol.OrderFormat && order.Format > t.effects.targetFormat {
+		t.effects.targetFormat = order.Format
+		t.updateDomainEligibility(func(string) bool { return true })
 	}
 	t.effects.applySalvage(order, t.orders[index].signed, rank)
 	if order.Kind == protocol.OrderRevoke {
@@ -163,6 +167,7 @@ type orderEffects struct {
 	settings     Settings
 	epochRank    orderRank
 	rotationRank orderRank
+	targetFormat protocol.FormatVersion
 	peerAlerts   map[protocol.PeerID]alertRegister
 	domainAlerts map[string]alertRegister // By protocol.GetTextKey.
 	salvages     map[protocol.PeerID]Salvage

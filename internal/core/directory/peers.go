@@ -192,7 +192,8 @@ func (t *Table) isRecordEvacuating(record *protocol.PeerRecord) bool {
 	return record.State != protocol.PeerActive || t.effects.draining[record.ID] || t.effects.isAlerted(record.ID, record.Domain)
 }
 
-// IsEligibleIfPresent reports whether a peer can be reached, reports no fault, and is neither evacuating nor revoked.
+// IsEligibleIfPresent reports whether a peer can be reached, reports no fault, supports the target format, and is neither evacuating nor revoked.
 func (t *Table) IsEligibleIfPresent(record *protocol.PeerRecord) bool {
-	return record.Reachability.CanBeReached() && record.Fault == protocol.RefusalNone && !t.isRecordEvacuating(record) && !t.IsRevoked(record.ID)
+	return record.Reachability.CanBeReached() && record.Fault == protocol.RefusalNone && !t.isRecordEvacuating(record) && !t.IsRevoked(record.ID) &&
+		record.GetSupportedFormat() >= t.effects.targetFormat
 }

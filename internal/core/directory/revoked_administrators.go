@@ -29,7 +29,7 @@ func (t *Table) IsCallerRevoked(caller protocol.Caller) bool {
 	return t.IsCredentialRevoked(caller) || caller.Role == protocol.RoleAdministrator && t.effects.suspended[caller.ID]
 }
 
-// IsCredentialRevoked is IsCallerRevoked without suspensions, which earlier releases ignore.
+// IsCredentialRevoked is IsCallerRevoked without suspensions.
 func (t *Table) IsCredentialRevoked(caller protocol.Caller) bool {
 	if caller.Role == protocol.RoleAdministrator {
 		return t.effects.revokedByAuthority[caller.ID]

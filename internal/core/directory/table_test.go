@@ -209,7 +209,8 @@ func checkFoldedOrders(t *testing.T, table *Table) {
 func TestInvalidOrdersAreRejected(t *testing.T) {
 	revocation := protocol.Order{Serial: 1, Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{1}}
 	altered := SignOrder(orderKey, revocation)
-	altered.Body[1]++
+	revocation.Serial++
+	altered.Body = SignOrder(orderKey, revocation).Body
 	for name, test := range map[string]struct {
 		order    protocol.SignedOrder
 		expected protocol.Code

@@ -27,6 +27,7 @@ const (
 type Ledger struct {
 	applied protocol.Position
 	route   protocol.Route
+	format  protocol.FormatVersion
 
 	// A record is an object, the history that it shares with its batch, and its details.
 	index     *btree.BTreeG[indexEntry]
@@ -111,6 +112,9 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 		return l.describeObject(command)
 	case *protocol.FinishRecovery:
 		return l.finishRecovery()
+	case *protocol.RaiseFormat:
+		l.RaiseFormat(command.Version)
+		return &protocol.Done{}
 	default:
 		return protocol.NewError(protocol.CodeInvalid, "%s is not a command", protocol.GetMessageName(command))
 	}

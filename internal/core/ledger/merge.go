@@ -73,7 +73,7 @@ func (l *Ledger) CreateMergePages(witness protocol.Member, log UnconfirmedLog) (
 	template := protocol.MergeSurvivor{
 		Witness: witness, RecoveryBase: state.base, RecoveryHorizons: state.horizons,
 		WithheldBelow: state.withheldBelow, UnprovenBelow: state.unprovenBelow, KeepsVersions: true,
-		Logs: state.logs, Forks: state.forks, UncomparedBelow: state.uncomparedBelow,
+		Logs: state.logs, Forks: state.forks, UncomparedBelow: state.uncomparedBelow, Format: l.format,
 	}
 	builder := mergePageBuilder{template: template, pages: []*protocol.MergeSurvivor{new(template)}}
 	for _, log := range state.logs {

@@ -164,7 +164,7 @@ func (l *Ledger) CheckGeneration(command protocol.Command) *protocol.Error {
 	case *protocol.Delete:
 		return l.checkToken(command.Token)
 	case *protocol.MergeSurvivor:
-		return cmp.Or(l.recovery.checkMerge(command), l.checkUpgrade())
+		return cmp.Or(l.recovery.checkMerge(command), l.checkUpgrade(), l.checkMergeFormat(command))
 	case *protocol.DiscardVersions:
 		if !l.KeepsVersions() || l.recovery.isClosed {
 			return newInvalidError("group %d is closed or keeps no versions, expected an open, rebuilt group", l.route.Group)
@@ -195,7 +195,7 @@ func (l *Ledger) CheckGeneration(command protocol.Command) *protocol.Error {
 
 func (l *Ledger) checkUpgrade() *protocol.Error {
 	if l.NeedsUpgrade() {
-		return protocol.NewError(protocol.CodeNoMajority, "an earlier release rebuilt group %d, and the recovery continues once all its witnesses are upgraded", l.route.Group)
+		return protocol.NewError(protocol.CodeNoMajority, "an earlier release rebuilt group %d, and its leader has not yet converted the ledger", l.route.Group)
 	}
 	return nil
 }

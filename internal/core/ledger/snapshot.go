@@ -9,9 +9,12 @@ import (
 	"custody/internal/protocol"
 )
 
-// A snapshot is the byte snapshotVersion, each record after its length as a varint, a zero length, and a
+// A snapshot is a version byte, each record after its length as a varint, a zero length, and a
 // protocol.LedgerSnapshot without records. Version 1 is a protocol.LedgerSnapshot alone, with the records in it.
-const snapshotVersion = 2
+//
+// The version byte is baseSnapshotVersion plus the ledger's protocol.FormatVersion. Every release refuses
+// a byte above its own, so none can load a ledger that has fields or commands which it would ignore.
+const baseSnapshotVersion = 2
 
 // SnapshotDecoder rebuilds a ledger from consecutive parts of a snapshot, which may be cut anywhere.
 // It must not be used after an error.
@@ -47,12 +50,16 @@ func (d *SnapshotDecoder) DecodePart(part []byte) error {
 	}
 	switch {
 	case d.hasReadVersion || len(part) == 0:
-	case part[0] == snapshotVersion:
-		d.hasReadVersion, part = true, part[1:]
 	case msgp.NextType(part) == msgp.ArrayType:
 		d.hasReadRecords = true
+	case part[0] < baseSnapshotVersion:
+		return newInvalidError("ledger snapshot has version %d, expected at least %d", part[0], baseSnapshotVersion)
 	default:
-		return newInvalidError("ledger snapshot has version %d, expected at most %d", part[0], snapshotVersion)
+		d.ledger.format = protocol.FormatVersion(part[0] - baseSnapshotVersion)
+		if err := d.ledger.format.CheckSupport(); err != nil {
+			return fmt.Errorf("ledger snapshot has version %d: %w", part[0], err)
+		}
+		d.hasReadVersion, part = true, part[1:]
 	}
 	for !d.hasReadRecords {
 		size, start := binary.Uvarint(part)

@@ -39,7 +39,7 @@ func (e *SnapshotEncoder) EstimateSize() int {
 func (l *Ledger) BeginSnapshot() *SnapshotEncoder {
 	encoder := &SnapshotEncoder{
 		ledger: l, records: newRecordEncoder(), preserved: map[protocol.ObjectID]bool{},
-		pending: []byte{snapshotVersion}, trailer: l.encodeWithoutRecords(),
+		pending: []byte{baseSnapshotVersion + byte(l.format)}, trailer: l.encodeWithoutRecords(),
 	}
 	l.encoders = append(l.encoders, encoder)
 	return encoder

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"custody/internal/protocol"
 )
 
 // beginPartialSnapshots leaves an encoder before each of the first records. verify finishes them, and requires the state at this call.
@@ -80,9 +82,9 @@ func TestTruncatedOrNewerSnapshotIsRefused(t *testing.T) {
 			t.Fatalf("%d of %d bytes decoded without an error", size, len(encoded))
 		}
 	}
-	encoded[0]++
-	if _, err := DecodeSnapshot(encoded); err == nil || !strings.Contains(err.Error(), "version 3") {
-		t.Fatalf("the error is %v, expected one that names version 3", err)
+	encoded[0] = baseSnapshotVersion + byte(protocol.NewestFormat) + 1
+	if _, err := DecodeSnapshot(encoded); err == nil || !strings.Contains(err.Error(), "upgrade custody") {
+		t.Fatalf("the error is %v, expected one that asks for an upgrade", err)
 	}
 }
 

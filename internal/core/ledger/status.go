@@ -12,7 +12,7 @@ func (l *Ledger) GetStatus(query *protocol.GetGroupStatus, now protocol.Timestam
 	status := &protocol.GroupStatus{
 		HandoffCount: l.handoffCount, HandoffByteCount: l.handoffByteCount,
 		PendingTransferCount: int64(len(l.transfers)), UnconfirmedWipeCount: int64(len(l.wipes)),
-		NamelessCount: int64(l.index.Len() - l.namedCount), Time: now, Recovering: l.recovery.isActive, KeepsVersions: l.KeepsVersions(),
+		NamelessCount: int64(l.index.Len() - l.namedCount), Time: now, Recovering: l.recovery.isActive, KeepsVersions: l.KeepsVersions(), Format: l.format,
 	}
 	holderIndexes := map[protocol.PeerID]int{}
 	getLoad := func(holder protocol.PeerID) *protocol.HolderLoad {

@@ -17,8 +17,10 @@ func NewReplicaID(random *rand.Rand) protocol.ReplicaID {
 }
 
 // EncodeBootstrapRecord returns the log record from which the member id of a new group starts.
-func EncodeBootstrapRecord(id protocol.ReplicaID, route protocol.Route) []byte {
-	return encodeRecord(newBootstrapState(id, ledger.New(route)).newCompleteWrite())
+func EncodeBootstrapRecord(id protocol.ReplicaID, route protocol.Route, format protocol.FormatVersion) []byte {
+	initial := ledger.New(route)
+	initial.RaiseFormat(format)
+	return encodeRecord(newBootstrapState(id, initial).newCompleteWrite())
 }
 
 // BootstrapGeneration starts a generation of a group with this peer as its only member. The ledger continues that of
@@ -38,6 +40,8 @@ func (h *Host) BootstrapGeneration(request *protocol.RecoverGroup, replaced prot
 	if recovered.BeginGeneration(route, replaced, unconfirmed); request.MayBeForked {
 		recovered.AssumeFork()
 	}
+	// A witness that returns later may have reached the archive's target, and its ledger merges only into a group of that version.
+	recovered.RaiseFormat(max(request.Format, min(h.table.GetTargetFormat(), h.table.GetSupportedFormat(h.reactor.Self))))
 	recovered.AwaitWitnesses(request.AwaitedWitnesses)
 	replica := h.addReplica(newBootstrapState(member.Replica, recovered))
 	replica.isTrusted = true

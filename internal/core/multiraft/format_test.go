@@ -45,6 +45,9 @@ var (
 		&protocol.RecordProgress{Generation: 1, AwaitedPeers: []protocol.PeerID{5}, OpensGroup: true, ConfirmsAbsence: true, AcceptedLossCount: 3},
 		&protocol.DiscardVersions{Versions: []protocol.CopyRef{keptLabels[1].GetRef()}},
 	}}
+	raiseFixture = fixture{"testdata/v1/raise_record", "testdata/v1/raise_ledger", []protocol.Command{
+		&protocol.RaiseFormat{Version: protocol.FormatVersioned}, &protocol.RaiseFormat{Version: protocol.FormatBase},
+	}}
 )
 
 var addsFixtures = flag.Bool("add-fixtures", false, "write each fixture that does not exist")
@@ -152,6 +155,12 @@ func TestRecordOfKeptVersionsReplaysToItsSnapshot(t *testing.T) {
 	}
 }
 
+func TestRecordOfRaiseReplaysToItsSnapshot(t *testing.T) {
+	if format := raiseFixture.replayRecord(t).GetFormat(); format != protocol.FormatVersioned {
+		t.Errorf("the snapshot has format version %d, expected %d", format, protocol.FormatVersioned)
+	}
+}
+
 func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 	expected := openFixture.replayRecord(t)
 	status := expected.GetStatus(&protocol.GetGroupStatus{}, 0, 0)
@@ -163,7 +172,7 @@ func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 
 func TestFixtureHasEveryCommand(t *testing.T) {
 	isCovered := map[string]bool{}
-	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands) {
+	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands, raiseFixture.commands) {
 		isCovered[protocol.GetMessageName(command)] = true
 	}
 	for _, message := range protocol.CreateEmptyMessages() {

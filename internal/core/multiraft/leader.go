@@ -110,6 +110,9 @@ func (l *Leader) appendCommand(caller protocol.Caller, command protocol.Command,
 	if !l.IsCurrent() {
 		return protocol.NewError(protocol.CodeNoMajority, "witness %s is no longer the leader", l.reactor.Self)
 	}
+	if err := protocol.CheckFormat(command, l.GetLedger().GetFormat()); err != nil {
+		return err
+	}
 	key := proposalKey{caller, sha256.Sum256(protocol.Encode(&protocol.Operation{Message: command}))}
 	if pending := l.proposalsByKey[key]; pending != nil && len(pending.replies) < limit {
 		pending.replies = append(pending.replies, reply)

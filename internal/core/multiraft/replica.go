@@ -350,7 +350,7 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 		if entry.GetIndex() <= r.getAppliedIndex() {
 			continue
 		}
-		previous := r.getRoute()
+		previous, previousFormat := r.getRoute(), r.ledger.GetFormat()
 		r.ledger.AdvanceClock(r.host.reactor.GetNow())
 		applied, err := r.applyEntry(entry)
 		assertNoError(err)
@@ -363,6 +363,10 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 			// A removed witness deletes its replica only after at least half of the voters report this write.
 			r.submitWrite(r.newWrite(nil), nil)
 			r.host.table.MergeRoute(r.getRoute())
+		}
+		if r.ledger.GetFormat() != previousFormat {
+			// An older release replays the log up to the written commit index, and so refuses it at its start.
+			r.submitWrite(r.newWrite(nil), nil)
 		}
 		if r.leadership != nil {
 			r.leadership.handleApplied(applied, previous)

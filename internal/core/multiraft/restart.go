@@ -294,21 +294,21 @@ func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
 	if replica == nil || replica.ledger == nil {
 		return &protocol.ReplicaState{
 			Route: h.table.GetRoute(group), Watermarks: slices.Clone(h.monitored[group]), MemberWatermarks: slices.Clone(h.monitoredByMembers[group]),
-			SupportsKeptVersions: true,
 		}
 	}
 	tail := replica.getTail()
 	return &protocol.ReplicaState{
-		Replica: replica.id, Route: replica.durableRoute, LastTerm: tail.term, LastIndex: tail.index, SupportsKeptVersions: true,
+		Replica: replica.id, Route: replica.durableRoute, LastTerm: tail.term, LastIndex: tail.index,
 		IsRetired: replica.isDisqualified || replica.isForked(), Leader: replica.findPeer(replica.leader), Watermarks: slices.Clone(replica.watermarks), Term: replica.term,
 		IsUntrusted: !replica.isTrusted, AwaitedPeers: replica.listAwaitedPeers(), IsStalled: h.writer.isStalled(),
 		HasFailedCheck: replica.hasFailedCheck, CommitIndex: replica.commit, CommitTerm: replica.getTerm(replica.commit),
-		AcceptsRollbackEvidence: replica.acceptsRollbackEvidence,
+		AcceptsRollbackEvidence: replica.acceptsRollbackEvidence, Format: replica.ledger.GetFormat(),
 	}
 }
 
 func (h *Host) handlePoll(request reactor.Request, query *protocol.PollReplica) {
 	state, replica := h.GetReplicaState(query.Group), h.GetReplica(query.Group)
+	state.SupportedFormat = h.table.GetSupportedFormat(h.reactor.Self)
 	if replica != nil {
 		state.Uplink = h.GetUplink()
 	} else if h.holder != nil {

@@ -62,7 +62,7 @@ func (f *messageFixture) Send(destination protocol.PeerID, envelope protocol.Env
 
 func newMessageFixture(t *testing.T) *messageFixture {
 	f := &messageFixture{t: t}
-	f.records = [][]byte{EncodeBootstrapRecord(localID, initialRoute)}
+	f.records = [][]byte{EncodeBootstrapRecord(localID, initialRoute, protocol.NewestFormat)}
 	f.restartHost()
 	f.deliverRaftMessage(leaderID, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(uint64(leaderTerm))})
 	if replica := f.GetReplica(0); !replica.IsActive() || replica.GetLeaderPeer() != leaderID {

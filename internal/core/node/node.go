@@ -60,6 +60,7 @@ type Node struct {
 
 // New starts a peer. It fails only if the witness records are inconsistent.
 func New(config Config) (*Node, error) {
+	config.Reactor.SetPeerFormats(config.Table.GetSupportedFormat)
 	witnessService, err := witness.New(config.Reactor, config.Table, config.WitnessLog, config.WitnessRecords, config.VolatileWatermarks)
 	if err != nil {
 		return nil, err

@@ -88,6 +88,8 @@ func (r *Reactor) IsConnected(peer protocol.PeerID) bool {
 func (r *Reactor) sendEnvelope(peer protocol.PeerID, envelope protocol.Envelope) {
 	if peer == r.Self {
 		r.sendToSelf(envelope)
+	} else if err := r.checkPeerFormat(peer, envelope.Body.Message); err != nil {
+		r.Defer(func() { r.finishCall(envelope.Call, nil, err) })
 	} else {
 		r.Network.Send(peer, envelope)
 	}

@@ -61,6 +61,7 @@ type Reactor struct {
 	typicalLatency time.Duration
 
 	disconnectObservers []func(protocol.PeerID)
+	getPeerFormat       func(protocol.PeerID) protocol.FormatVersion // Nil in a client, whose directory has no versions.
 }
 
 // New returns a Reactor that answers only Ping.

@@ -46,9 +46,11 @@ func (s *Service) handleRecoverGroup(request reactor.Request, message *protocol.
 		request.Reply(protocol.NewError(protocol.CodeSuperseded, "another recovery has claimed generation %d of group %d", claim.Generation, message.Group))
 	case refusal != nil:
 		request.Reply(refusal)
+	case message.Format.CheckSupport() != nil:
+		request.Reply(protocol.ConvertError(message.Format.CheckSupport()))
 	case !message.AcceptsLostWrites:
 		request.Reply(protocol.NewError(protocol.CodeIneligible,
-			"a recovery by an earlier release can lose documents of group %d: upgrade the custody command, and pass --accept-lost-writes", message.Group))
+			"a recovery can lose documents of group %d: pass --accept-lost-writes", message.Group))
 	default:
 		s.config.Witness.BootstrapGeneration(claim, message, request.Reply)
 	}

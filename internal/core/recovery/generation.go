@@ -80,7 +80,7 @@ func (r *Run) pollMembers(g *groupRun, members []protocol.Member, visit func(pro
 }
 
 func (r *Run) recordStates(peer protocol.PeerID, states *protocol.GroupStates) {
-	r.polledPeers[peer], r.upgradedPeers[peer] = true, states.SupportsExtendedEvidence
+	r.polledPeers[peer], r.supportedFormats[peer] = true, states.SupportedFormat
 	for _, state := range states.Replicas {
 		if g := r.groupsByID[state.Route.Group]; g != nil {
 			g.poll.survivors = append(g.poll.survivors, survivor{peer, state})
@@ -97,7 +97,7 @@ func (r *Run) recordStates(peer protocol.PeerID, states *protocol.GroupStates) {
 // planGenerations finds the generation that an earlier run created for each group, or else plans the next one.
 func (r *Run) planGenerations(done func()) {
 	peerCount, responsive := len(r.listUnretiredPeers()), r.listResponsivePeers()
-	substitutes := slices.DeleteFunc(slices.Clone(responsive), func(peer protocol.PeerID) bool { return !r.config.Table.IsEligible(peer) || !r.upgradedPeers[peer] })
+	substitutes := slices.DeleteFunc(slices.Clone(responsive), func(peer protocol.PeerID) bool { return !r.config.Table.IsEligible(peer) })
 	if len(substitutes) == 0 {
 		substitutes = responsive
 	}
@@ -147,9 +147,6 @@ func (r *Run) resumeGeneration(g *groupRun, status *protocol.GroupStatus) error 
 	if !g.acceptsCopies && g.checkNeedsRecovery() != nil {
 		return g.checkNeedsRecovery()
 	}
-	if status.Recovering && !status.KeepsVersions {
-		return protocol.NewError(protocol.CodeIneligible, "an earlier release began the recovery of group %d: upgrade all its witnesses, and repeat the command", g.Group)
-	}
 	g.route = r.config.Table.GetRoute(g.Group)
 	g.Generation, g.IsResumed = g.route.Position.GetGeneration(), true
 	// Of a finished recovery only the kept versions remain, and the names whose headers a rescue may have made readable.
@@ -178,8 +175,9 @@ func (r *Run) planGeneration(g *groupRun, substitute protocol.PeerID) error {
 	if err := r.checkWaitingVoters(g); err != nil || r.options.IsDryRun {
 		return err
 	}
-	if !r.upgradedPeers[g.plan.bootstrapMember] {
-		return protocol.NewError(protocol.CodeIneligible, "peer %s would start the next generation of group %d, but runs an earlier release: upgrade it", g.plan.bootstrapMember, g.Group)
+	if supported := r.supportedFormats[g.plan.bootstrapMember]; supported < g.plan.format {
+		return protocol.NewError(protocol.CodeIneligible, "peer %s would start the next generation of group %d, but supports only format version %d, and a survivor has %d: upgrade it",
+			g.plan.bootstrapMember, g.Group, supported, g.plan.format)
 	}
 	return cmp.Or(r.awaitUnreachableWitnesses(g), r.checkLostWritesAreAccepted(g))
 }
@@ -285,7 +283,7 @@ func (r *Run) bootstrapGenerations(done func()) {
 	visitItems(r.selectGroups((*groupRun).isPlanned), groupConcurrency, func(g *groupRun, done func()) {
 		request := &protocol.RecoverGroup{
 			Group: g.Group, Generation: g.Generation, LostMembers: g.poll.route.Members, AwaitedWitnesses: g.plan.awaitedWitnesses, MayBeForked: g.poll.mayBeForked(),
-			AcceptsLostWrites: r.options.AcceptsLostWrites,
+			AcceptsLostWrites: r.options.AcceptsLostWrites, Format: g.plan.format,
 		}
 		callPeer(r, g.plan.bootstrapMember, request, func(route *protocol.Route, err error) {
 			if err != nil {

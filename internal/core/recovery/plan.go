@@ -34,6 +34,7 @@ type generationPlan struct {
 	claim            protocol.GenerationClaim
 	bootstrapMember  protocol.PeerID
 	awaitedWitnesses []protocol.Member
+	format           protocol.FormatVersion // The highest of any survivor.
 }
 
 // isAlive reports whether member has answered with a replica that may vote, and that vouches for its disk.
@@ -113,8 +114,9 @@ func (p *groupPoll) planGeneration(substitute survivor) *generationPlan {
 		}
 	}
 	plan := &generationPlan{claim: claim, bootstrapMember: origin.peer}
-	// The longest log need not have the highest commit index.
 	for _, other := range p.survivors {
+		plan.format = max(plan.format, other.Format)
+		// The longest log need not have the highest commit index.
 		if other.peer != origin.peer && other.Route.Position.GetGeneration() == origin.Route.Position.GetGeneration() {
 			plan.awaitedWitnesses = append(plan.awaitedWitnesses, protocol.Member{Peer: other.peer, Replica: other.Replica})
 		}

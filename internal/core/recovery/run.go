@@ -118,8 +118,8 @@ type Run struct {
 	polledPeers       map[protocol.PeerID]bool // They have reported their replicas.
 	listedPeers       []protocol.PeerID        // They have saved the fences, and have listed all their copies.
 	damagedPeers      []protocol.PeerID
-	upgradedPeers     map[protocol.PeerID]bool // They support extended evidence.
-	skippedPeers      []protocol.PeerID        // An earlier run has asked them. Sorted.
+	supportedFormats  map[protocol.PeerID]protocol.FormatVersion // Of polledPeers.
+	skippedPeers      []protocol.PeerID                          // An earlier run has asked them. Sorted.
 	// localWitness, unless nil, leads the only group of the run and executes its commands.
 	localWitness *witness.Service
 }
@@ -148,7 +148,7 @@ type groupRun struct {
 func NewRun(config Config, groups []protocol.GroupID, options Options) *Run {
 	r := &Run{
 		config: config, options: options, groupsByID: map[protocol.GroupID]*groupRun{}, pingedPeers: map[protocol.PeerID]bool{},
-		unresponsivePeers: map[protocol.PeerID]bool{}, polledPeers: map[protocol.PeerID]bool{}, upgradedPeers: map[protocol.PeerID]bool{},
+		unresponsivePeers: map[protocol.PeerID]bool{}, polledPeers: map[protocol.PeerID]bool{}, supportedFormats: map[protocol.PeerID]protocol.FormatVersion{},
 	}
 	for _, id := range groups {
 		none := []protocol.PeerID{}

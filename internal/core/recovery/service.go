@@ -144,7 +144,7 @@ func (s *Service) handlePoll(request reactor.Request, query *protocol.PollGroups
 	if reply == nil {
 		return
 	}
-	states := &protocol.GroupStates{SupportsKeptVersions: true, SupportsExtendedEvidence: true}
+	states := &protocol.GroupStates{SupportedFormat: s.config.Table.GetSupportedFormat(s.config.Reactor.Self)}
 	for _, group := range query.Groups {
 		if state := s.config.Witness.GetReplicaState(group); state.Replica != 0 {
 			states.Replicas = append(states.Replicas, *state)

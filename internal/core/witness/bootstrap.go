@@ -38,12 +38,12 @@ func PlanBootstrapRoutes(peers []protocol.PeerRecord, groupCount, witnessCount i
 	return routes
 }
 
-// CreateBootstrapRecords returns the first witness log of a bootstrap peer.
-func CreateBootstrapRecords(self protocol.PeerID, routes []protocol.Route) [][]byte {
+// EncodeBootstrapRecords returns the first witness log of a bootstrap peer. All of them must pass the same format.
+func EncodeBootstrapRecords(self protocol.PeerID, routes []protocol.Route, format protocol.FormatVersion) [][]byte {
 	var records [][]byte
 	for _, route := range routes {
 		if member, isMember := route.FindPeer(self); isMember {
-			records = append(records, multiraft.EncodeBootstrapRecord(member.Replica, route))
+			records = append(records, multiraft.EncodeBootstrapRecord(member.Replica, route, format))
 		}
 	}
 	return records
@@ -82,4 +82,9 @@ func (s *Service) ExecuteAsLeader(group protocol.GroupID, request protocol.Messa
 // ObserveLeaderships sets a callback that runs when this peer begins a term as the leader of a group.
 func (s *Service) ObserveLeaderships(observer func(*multiraft.Leader)) {
 	s.leadershipObserver = observer
+}
+
+// CreateBootstrapRecords is EncodeBootstrapRecords for protocol.NewestFormat.
+func CreateBootstrapRecords(self protocol.PeerID, routes []protocol.Route) [][]byte {
+	return EncodeBootstrapRecords(self, routes, protocol.NewestFormat)
 }

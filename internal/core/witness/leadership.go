@@ -47,6 +47,7 @@ type leadership struct {
 	supervisor *supervisor
 	notifier   *notifier
 	repairer   *repairer
+	raiser     *formatRaiser
 }
 
 func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObserver {
@@ -61,6 +62,7 @@ func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObse
 		supervisor:    &supervisor{leaderContext: shared},
 		notifier:      newNotifier(shared, s.restarts),
 		repairer:      newRepairer(shared, s.host, func() { s.replacementCount++ }),
+		raiser:        &formatRaiser{leaderContext: shared},
 	}
 	s.leaderships[shared.group] = l
 	if s.leadershipObserver != nil {
@@ -74,6 +76,7 @@ func (l *leadership) HandleTick() {
 	l.checker.finishChecks()
 	l.repairer.repairGroup()
 	l.repairer.seekFasterLeader()
+	l.raiser.raiseFormat()
 	l.supervisor.superviseHolders()
 	l.notifier.notifyHolders()
 	l.events.expireEvents()

@@ -23,9 +23,9 @@ const (
 	maxShareFactor = 2
 )
 
-// getReplicaPenalty ranks a peer as the successor of replaced: no stalled learner or outdated peer first, then few members in its failure domain, then few replicas.
+// getReplicaPenalty ranks a peer as the successor of replaced: no stalled learner first, then few members in its failure domain, then few replicas.
 func (r *repairer) getReplicaPenalty(peer protocol.PeerID, replicaCount int, replaced protocol.Member) int {
-	if slices.Contains(r.stalledPeers, peer) || r.outdatedPeers[peer] {
+	if slices.Contains(r.stalledPeers, peer) {
 		return stalledPenalty + replicaCount
 	}
 	candidate, _ := r.table.GetPeer(peer)
@@ -83,7 +83,7 @@ func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason
 		return
 	}
 	r.isRecruiting = true
-	var best replicaCandidate
+	var best protocol.PeerID
 	bestPenalty, acceptedCount, pendingCount := 0, 0, len(candidates)
 	probe := &protocol.ProbeMembership{Group: r.group, RoutePosition: r.leader.GetRoute().Position}
 	for _, candidate := range candidates {
@@ -97,16 +97,16 @@ func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason
 			}
 			if err == nil {
 				acceptedCount++
-				found, penalty := replicaCandidate{candidate, *replicas}, r.getReplicaPenalty(candidate, replicas.Count, replaced)
+				penalty := r.getReplicaPenalty(candidate, replicas.Count, replaced)
 				isFull := reason == removalReasonOverloaded && replicas.Count >= maxShareFactor*r.getReplicaShare()
-				if !r.canReplicate(found) {
-					r.markOutdated(candidate)
-				} else if !isFull && (best.peer == 0 || penalty < bestPenalty) {
-					best, bestPenalty = found, penalty
+				if replicas.SupportedFormat < r.getRequiredFormat() {
+					r.markStalled(candidate)
+				} else if !isFull && (best == 0 || penalty < bestPenalty) {
+					best, bestPenalty = candidate, penalty
 				}
 			}
 			switch {
-			case acceptedCount == requiredCount && best.peer != 0 && (reason != removalReasonOverloaded || r.isBetterCandidate(bestPenalty, replaced)):
+			case acceptedCount == requiredCount && best != 0 && (reason != removalReasonOverloaded || r.isBetterCandidate(bestPenalty, replaced)):
 				r.addLearner(best, replaced, reason)
 			case acceptedCount == requiredCount && pendingCount > 0:
 				acceptedCount-- // A better candidate may still answer.
@@ -117,32 +117,12 @@ func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason
 	}
 }
 
-// replicaCandidate is a peer that has agreed to take a replica.
-type replicaCandidate struct {
-	peer protocol.PeerID
-	protocol.ReplicaCount
-}
-
-func (r *repairer) canReplicate(candidate replicaCandidate) bool {
-	state := r.leader.GetLedger()
-	return (candidate.SupportsKeptVersions || !state.KeepsVersions()) && (candidate.SupportsExtendedEvidence || !state.HasExtendedEvidence())
-}
-
 // markStalled makes the next recruitments try every other candidate before peer.
 func (r *repairer) markStalled(peer protocol.PeerID) {
 	r.stalledPeers = append(r.stalledPeers[max(0, len(r.stalledPeers)+1-maxStalledPeerCount):], peer)
 }
 
-// markOutdated makes the next recruitments prefer other peers. Once a peer recurs, any of them may have been upgraded.
-func (r *repairer) markOutdated(peer protocol.PeerID) {
-	if r.outdatedPeers == nil || r.outdatedPeers[peer] {
-		r.outdatedPeers = map[protocol.PeerID]bool{}
-	}
-	r.outdatedPeers[peer] = true
-}
-
-func (r *repairer) addLearner(candidate replicaCandidate, replaced protocol.Member, reason removalReason) {
-	peer := candidate.peer
+func (r *repairer) addLearner(peer protocol.PeerID, replaced protocol.Member, reason removalReason) {
 	request := &protocol.CreateReplica{Group: r.group, RoutePosition: r.leader.GetRoute().Position}
 	if reason == removalReasonOverloaded {
 		request.MaxReplicaCount = maxShareFactor * r.getReplicaShare() // Other leaders may have probed the same peer.
@@ -151,7 +131,7 @@ func (r *repairer) addLearner(candidate replicaCandidate, replaced protocol.Memb
 		if !r.leader.IsCurrent() {
 			return
 		}
-		if err != nil || r.leader.GetRoute().HasPeer(peer) || created.Replica == 0 || !r.canReplicate(candidate) {
+		if err != nil || r.leader.GetRoute().HasPeer(peer) || created.Replica == 0 {
 			r.markStalled(peer)
 			r.failRecruitment()
 			return
@@ -254,7 +234,7 @@ func (s *Service) checkReplicaEligibility(caller protocol.PeerID, group protocol
 }
 
 func (s *Service) handleProbeMembership(request reactor.Request, probe *protocol.ProbeMembership) {
-	replicas := &protocol.ReplicaCount{Count: s.host.GetStatus().ReplicaCount, SupportsKeptVersions: true, SupportsExtendedEvidence: true}
+	replicas := &protocol.ReplicaCount{Count: s.host.GetStatus().ReplicaCount, SupportedFormat: s.table.GetSupportedFormat(s.reactor.Self)}
 	request.Reply(selectReply(replicas, s.checkReplicaEligibility(request.Caller.ID, probe.Group, probe.RoutePosition)))
 }
 

@@ -43,7 +43,7 @@ const (
 	urgentRepairInterval    = 30 * time.Millisecond
 )
 
-// repairer replaces the members of a group that are unreachable, gone, evacuating, outbound-only, faulty or overloaded.
+// repairer replaces the members of a group that are unreachable, gone, evacuating, outbound-only, faulty, outdated or overloaded.
 type repairer struct {
 	leaderContext
 	host             *multiraft.Host
@@ -53,7 +53,6 @@ type repairer struct {
 	nextTransferTime        reactor.Instant
 	nextBalanceTime         reactor.Instant
 	nextUplinkPollTime      reactor.Instant
-	nextUpgradeTime         reactor.Instant
 	isRecruiting            bool
 	isMassFailure           bool
 	unreachableSince        reactor.Instant // Of the worst voter, if its reason is removalReasonUnreachable.
@@ -69,7 +68,6 @@ type repairer struct {
 	learner        learnerProgress
 	// stalledPeers are the most recent candidates that were chosen and did not become voters. A promotion clears it.
 	stalledPeers  []protocol.PeerID
-	outdatedPeers map[protocol.PeerID]bool // Their release cannot replicate the ledger.
 	receiverProbe receiverProbe
 }
 
@@ -109,7 +107,7 @@ func (r *repairer) getRemovalReason(member protocol.Member) removalReason {
 	case table.IsEvacuating(member.Peer):
 		return removalReasonEvacuating
 	// A witness whose disk takes no writes becomes unreachable by itself.
-	case table.IsOutboundOnly(member.Peer), fault == protocol.RefusalCannotDial, fault == protocol.RefusalDamagedDisk:
+	case table.IsOutboundOnly(member.Peer), fault == protocol.RefusalCannotDial, fault == protocol.RefusalDamagedDisk, r.isOutdated(member):
 		return removalReasonUnfit
 	case member.Replica == r.overloaded:
 		return removalReasonOverloaded
@@ -165,7 +163,6 @@ func (r *repairer) repairGroup() {
 	case r.releaseReceiver():
 	case voterCount < targetCount:
 		r.recruitWitness(protocol.Member{}, removalReasonNone)
-	case r.upgradeLedger():
 	case r.reactor.GetNow() >= r.nextBalanceTime:
 		r.nextBalanceTime = r.reactor.GetNow() + r.reactor.AddJitter(balanceInterval)
 		r.balanceReplicas()

@@ -1,45 +1,74 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
-const upgradePollInterval = 2 * time.Second
+const (
+	// formatPollInterval separates two attempts to raise the version, so that a silent member costs few polls.
+	formatPollInterval = 2 * time.Second
+	// formatPollTimeout allows for a handshake on a slow link.
+	formatPollTimeout = 4 * time.Second
+)
 
-// upgradeLedger makes a group that an earlier release rebuilt keep versions, if every member supports that.
-// It reports whether it has started. Repair pauses meanwhile, so that no other member is recruited.
-func (r *repairer) upgradeLedger() bool {
-	now, route := r.reactor.GetNow(), r.leader.GetRoute()
-	if !r.leader.GetLedger().NeedsUpgrade() || now < r.nextUpgradeTime {
-		return false
+// formatRaiser raises the version of a group to the archive's target, once repair has replaced the members that do not support it.
+//
+// Safety does not depend on its checks, because an older witness cannot decode protocol.RaiseFormat. Availability does:
+// that witness acknowledges no further entry, so a group with a majority of them could commit nothing.
+type formatRaiser struct {
+	leaderContext
+	nextAttemptTime reactor.Instant
+}
+
+// getRequiredFormat returns the version that a member must support. The group's own exceeds the target while the order has not arrived.
+func (c leaderContext) getRequiredFormat() protocol.FormatVersion {
+	return max(c.table.GetTargetFormat(), c.leader.GetLedger().GetFormat())
+}
+
+// isOutdated reports whether the directory shows that a member does not support getRequiredFormat.
+func (c leaderContext) isOutdated(member protocol.Member) bool {
+	record, isKnown := c.table.GetPeer(member.Peer)
+	return isKnown && !record.IsExpired() && record.GetSupportedFormat() < c.getRequiredFormat()
+}
+
+func (f *formatRaiser) raiseFormat() {
+	state, route, target := f.leader.GetLedger(), f.leader.GetRoute(), f.table.GetTargetFormat()
+	if f.reactor.GetNow() < f.nextAttemptTime {
+		return
 	}
-	r.isRecruiting = true
-	resumeRepair := func(protocol.Message) {
-		r.isRecruiting, r.nextUpgradeTime = false, r.reactor.GetNow()+upgradePollInterval
+	switch {
+	case state.NeedsUpgrade():
+		f.proposeCommand(&protocol.RecordProgress{UpgradedRoute: route.Position})
+	case state.GetFormat() < target && !slices.ContainsFunc(route.Members, f.isOutdated):
+		f.pollMembers(route, target)
+	default:
+		return
 	}
-	pendingCount, isSupported := len(route.Members), true
-	recordAnswer := func(supportsKeptVersions bool) {
-		isSupported = isSupported && supportsKeptVersions
-		switch pendingCount--; {
-		case pendingCount > 0:
-		case isSupported:
-			self := protocol.Caller{ID: r.reactor.Self, Role: protocol.RolePeer}
-			r.leader.ProposeCommand(self, &protocol.RecordProgress{UpgradedRoute: route.Position}, maxProposalCount, resumeRepair)
-		default:
-			resumeRepair(nil)
-		}
-	}
+	f.nextAttemptTime = f.reactor.GetNow() + formatPollInterval
+}
+
+// pollMembers proposes target if every member of route answers that it supports it.
+// A directory record does not suffice, because it may precede a downgrade.
+func (f *formatRaiser) pollMembers(route protocol.Route, target protocol.FormatVersion) {
+	supportingCount := 0
 	for _, member := range route.Members {
-		if member.Peer == r.reactor.Self {
-			recordAnswer(true)
-			continue
-		}
-		reactor.Call(r.reactor, member.Peer, &protocol.PollReplica{Group: r.group}, recruitmentTimeout, func(state *protocol.ReplicaState, err error) {
-			recordAnswer(err == nil && state.SupportsKeptVersions)
+		reactor.Call(f.reactor, member.Peer, &protocol.PollReplica{Group: f.group}, f.reactor.ScaleTimeout(formatPollTimeout), func(state *protocol.ReplicaState, err error) {
+			if err != nil || state.SupportedFormat < target {
+				return
+			}
+			supportingCount++
+			if supportingCount == len(route.Members) && f.leader.GetRoute().Position == route.Position {
+				f.proposeCommand(&protocol.RaiseFormat{Version: target})
+			}
 		})
 	}
-	return true
+}
+
+// proposeCommand ignores the result, because the next attempt reads the ledger.
+func (f *formatRaiser) proposeCommand(command protocol.Command) {
+	f.leader.ProposeCommand(protocol.Caller{ID: f.reactor.Self, Role: protocol.RolePeer}, command, maxProposalCount, func(protocol.Message) {})
 }

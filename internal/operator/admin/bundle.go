@@ -23,8 +23,9 @@ import (
 )
 
 const (
-	// bundleVersion 1 had the private keys in the bundle, and no key files.
-	bundleVersion = 2
+	// bundleVersion 1 had the private keys in the bundle, and no key files. Version 3 has a format order in its directory,
+	// which a release that reads only version 2 would ignore when it creates the replicas.
+	bundleVersion = 3
 	// maxBundleSize bounds the decompressed contents. It fits directory.MaxPeerCount bootstrap members.
 	maxBundleSize = 512 << 20
 	// creationConcurrency lets the file system merge the fsyncs of many data directories into one journal commit.
@@ -108,7 +109,10 @@ func parseBundle(reader io.Reader) (*Bundle, error) {
 		return nil, err
 	}
 	table := directory.NewTable(membership.GetArchive())
-	return &Bundle{contents: contents, table: table}, table.MergeEncoded(contents.Table)
+	if err := table.MergeEncoded(contents.Table); err != nil {
+		return nil, err
+	}
+	return &Bundle{contents: contents, table: table}, table.GetTargetFormat().CheckSupport()
 }
 
 func (c *bundleContents) getMembership(index int) profile.Membership {
@@ -230,7 +234,7 @@ func (b *Bundle) createDataDirectories(ctx context.Context, layout Layout, index
 			Invitation:     datadir.Invitation{Domain: record.Domain, Membership: memberships[index]},
 			Table:          b.contents.Table,
 			Config:         datadir.NewBootstrapConfig(record.Address),
-			WitnessRecords: witness.CreateBootstrapRecords(record.ID, routesByMember[record.ID]),
+			WitnessRecords: witness.EncodeBootstrapRecords(record.ID, routesByMember[record.ID], b.table.GetTargetFormat()),
 			Sibling:        sibling,
 		})
 	}

@@ -136,7 +136,7 @@ func (i *Issuer) createBundle(ctx context.Context, bootstrapMembers []roster.Boo
 	records := make([]protocol.PeerRecord, len(bootstrapMembers))
 	err := concurrency.VisitItems(ctx, bootstrapMembers, runtime.NumCPU(), func(_ context.Context, index int, bootstrapMember roster.BootstrapMember) error {
 		id, credentials, err := i.issueCredentials(protocol.RolePeer)
-		records[index] = protocol.PeerRecord{ID: id, Revision: 1, Address: bootstrapMember.Address, Domain: bootstrapMember.Domain}
+		records[index] = protocol.PeerRecord{ID: id, Revision: 1, Address: bootstrapMember.Address, Domain: bootstrapMember.Domain, SoftwareVersion: protocol.DescribeSoftware("", protocol.NewestFormat)}
 		contents.BootstrapMembers[index] = bundledBootstrapMember{ID: id, Certificate: credentials.Certificate, PrivateKey: credentials.PrivateKey}
 		return errors.Join(err, directory.ValidatePeer(records[index]))
 	})
@@ -144,6 +144,11 @@ func (i *Issuer) createBundle(ctx context.Context, bootstrapMembers []roster.Boo
 		return nil, err
 	}
 	table := directory.NewTable(i.operator.GetArchive())
+	// The authority signs the order, so that no revocation of an administrator can void it.
+	signer := directory.Signer{Kind: protocol.SignerAuthority, Key: i.authority.GetKey()}
+	if _, err := table.MergeOrder(signer.SignOrder(protocol.Order{Kind: protocol.OrderFormat, Format: protocol.NewestFormat})); err != nil {
+		return nil, err
+	}
 	for _, record := range records {
 		table.MergePeer(record)
 	}

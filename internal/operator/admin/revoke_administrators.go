@@ -30,10 +30,6 @@ func (a *Admin) revokeAdministrators(ctx context.Context, issuer *Issuer, ids []
 	}
 	if silent := subtractIDs(a.listUnretiredPeers(), responsive); len(silent) >= orderConfirmationCount && mode != RevokeForced {
 		err := fmt.Errorf("%w: %d peers do not answer, and may have confirmed orders of the administrator that no other peer has", ErrUnchecked, len(silent))
-		if ignoringCount := a.countPeersWithoutSuspension(ctx, responsive, silent); ignoringCount > 0 {
-			return fmt.Errorf("%w. It is not yet revoked, and KEEPS ITS ACCESS through %d peers that may run an earlier release. "+
-				"If its profile may be stolen, pass --force now, which voids such orders. Otherwise repeat the command when the others answer", err, ignoringCount)
-		}
 		return fmt.Errorf("%w. It is cut off from the peers that answer, but not yet revoked: "+
 			"repeat the command when the others answer, or pass --force to void such orders", err)
 	}
@@ -50,29 +46,4 @@ func (a *Admin) revokeAdministrators(ctx context.Context, issuer *Issuer, ids []
 		}
 	}
 	return nil
-}
-
-// countPeersWithoutSuspension returns how many peers may run a release that confirms an OrderSuspend and ignores it.
-// Those releases leave PeerStatus.Time zero. A peer that sends no status counts if its record has a version that no upgraded peer reports.
-func (a *Admin) countPeersWithoutSuspension(ctx context.Context, responsive, silent []protocol.PeerID) (count int) {
-	statuses, _ := a.collectPeerStatuses(ctx, responsive) // After an error, a peer without a status is judged by its record.
-	isUpgraded := map[string]bool{}
-	for _, status := range statuses {
-		if status != nil && status.Time != 0 {
-			isUpgraded[status.Record.SoftwareVersion] = true
-		}
-	}
-	for _, id := range slices.Concat(responsive, silent) {
-		if status, record := statuses[id], a.getPeerRecord(id); status != nil {
-			count += countIf(status.Time == 0)
-		} else {
-			count += countIf(mayRunEarlierRelease(record, isUpgraded))
-		}
-	}
-	return count
-}
-
-// mayRunEarlierRelease is false for the record that init creates, whose peer has never run.
-func mayRunEarlierRelease(record protocol.PeerRecord, isUpgraded map[string]bool) bool {
-	return record.SoftwareVersion != "" && !record.IsExpired() && !isUpgraded[record.SoftwareVersion]
 }

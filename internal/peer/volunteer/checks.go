@@ -141,7 +141,7 @@ func checkState(report *control.Report) Check {
 		return newCheck("peer", health.LevelWarning, "leaving the archive").
 			withNextStep("keep it running until 'custody leave' finishes")
 	}
-	return newCheck("peer", health.LevelOK, "running version %s", report.Status.Record.SoftwareVersion)
+	return newCheck("peer", health.LevelOK, "running version %s", report.Status.Record.GetRelease())
 }
 
 // checkNetwork is given the peer's record, and what its address resolves to.

@@ -87,10 +87,7 @@ func TestOrdersThatAnAdministratorGivesDuringItsRevocationStand(t *testing.T) {
 }
 
 // revokeBeyondSplit makes deputy revoke a writer on three peers, which it leaves killed. No other peer has that order.
-// restartNearSide starts the other peers.
-func revokeBeyondSplit(
-	t *testing.T, cluster *testcluster.Cluster, restartNearSide func([]*testcluster.Peer),
-) (deputy, stolen admin.Invitation, farSide []*testcluster.Peer) {
+func revokeBeyondSplit(t *testing.T, cluster *testcluster.Cluster) (deputy, stolen admin.Invitation, farSide []*testcluster.Peer) {
 	deputy, stolen = harness.InviteProfile(t, cluster, "admin"), harness.InviteProfile(t, cluster, "writer")
 	synchronizeOrders(t, cluster)
 	others := harness.ListNonWitnesses(cluster)
@@ -100,7 +97,7 @@ func revokeBeyondSplit(
 	command.Env = append(command.Environ(), "XDG_CACHE_HOME="+t.TempDir())
 	command.WaitForOutput().ExpectExitCode(0)
 	harness.KillEachPeer(farSide)
-	restartNearSide(nearSide)
+	harness.StartEachPeer(cluster, nearSide)
 	return deputy, stolen, farSide
 }
 
@@ -108,7 +105,7 @@ func TestRevokeOfAnAdministratorWaitsForOrdersBeyondASplit(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
 	reader := harness.InviteProfile(t, cluster, "reader")
-	deputy, stolen, farSide := revokeBeyondSplit(t, cluster, func(peers []*testcluster.Peer) { harness.StartEachPeer(cluster, peers) })
+	deputy, stolen, farSide := revokeBeyondSplit(t, cluster)
 	harness.ExpectOutputText(t, cluster.RunCommand("revoke", deputy.ID.String(), reader.ID.String()).ExpectExitCode(4).Stderr, "cut off")
 	cluster.RunCommand("settings", "set", "rotation=paused", "--profile", deputy.Path).ExpectExitCode(1)
 	harness.WaitForCredential(cluster, cluster.GetAdminProfilePath(), deputy.ID, false)
@@ -116,32 +113,6 @@ func TestRevokeOfAnAdministratorWaitsForOrdersBeyondASplit(t *testing.T) {
 
 	harness.StartEachPeer(cluster, farSide)
 	harness.WaitForExitCode(t, cluster, 0, "revoke", deputy.ID.String())
-	harness.WaitForCredential(cluster, cluster.GetAdminProfilePath(), stolen.ID, true)
-}
-
-func TestRevokeBesideAnEarlierReleaseVoidsNoOrderWithoutForce(t *testing.T) {
-	t.Parallel()
-	binaryPath := harness.BuildPreviousRelease(t)
-	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
-	forced := harness.InviteProfile(t, cluster, "admin")
-	deputy, stolen, farSide := revokeBeyondSplit(t, cluster, func(peers []*testcluster.Peer) {
-		for _, peer := range peers[1:] {
-			peer.CommandPrefix = []string{"sh", "-c", `shift; exec "$0" "$@"`, binaryPath}
-		}
-		harness.StartEachPeer(cluster, peers)
-	})
-	refusal := cluster.RunCommand("revoke", deputy.ID.String()).ExpectExitCode(4).Stderr
-	if harness.ExpectOutputText(t, refusal, "KEEPS ITS ACCESS", "--force"); strings.Contains(refusal, "cut off") {
-		t.Errorf("the refusal %q calls the administrator cut off", refusal)
-	}
-	harness.WaitForCredential(cluster, cluster.GetAdminProfilePath(), deputy.ID, false)
-	cluster.RunCommand("revoke", forced.ID.String(), "--force").ExpectExitCode(0)
-	harness.WaitForExitCode(t, cluster, 1, "settings", "set", "rotation=paused", "--profile", forced.Path)
-
-	harness.StartEachPeer(cluster, farSide)
-	harness.WaitForExitCode(t, cluster, 0, "revoke", deputy.ID.String())
-	harness.WaitForExitCode(t, cluster, 1, "settings", "set", "rotation=paused", "--profile", deputy.Path)
-	harness.WaitForCredential(cluster, cluster.GetAdminProfilePath(), deputy.ID, true)
 	harness.WaitForCredential(cluster, cluster.GetAdminProfilePath(), stolen.ID, true)
 }
 

@@ -8,8 +8,8 @@ import (
 	"custody/test/testassert"
 )
 
-// previousReleaseCommit has the same wire version as this release.
-const previousReleaseCommit = "84893f1"
+// previousReleaseCommit speaks protocol.FormatBase. It is the oldest release that can run beside this one.
+const previousReleaseCommit = "c229af4"
 
 // BuildPreviousRelease is BuildRelease for previousReleaseCommit.
 func BuildPreviousRelease(t *testing.T) (binaryPath string) {

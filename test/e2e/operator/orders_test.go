@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -153,25 +152,4 @@ func getMergedEpoch(cluster *testcluster.Cluster) time.Duration {
 		cluster.WaitUntil("the peer exchanges its orders", func(ctx context.Context) error { return cluster.Admin.GetSession().Synchronize(ctx, peer.ID) })
 	}
 	return cluster.Admin.GetSettings().GetEpoch()
-}
-
-// The later command stands for an earlier one whose clock is ahead.
-func TestKnownIssueEarlierReleaseOrdersASettingByItsClock(t *testing.T) {
-	t.Parallel()
-	binaryPath := harness.BuildPreviousRelease(t)
-	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1})
-	minority, majority := splitSevenPeers(cluster)
-	harness.KillEachPeer(minority)
-	cluster.RunCommand("settings", "set", "epoch=2h").ExpectExitCode(0)
-	harness.KillEachPeer(majority)
-	harness.StartEachPeer(cluster, minority)
-	command := exec.CommandContext(t.Context(), binaryPath, "settings", "set", "epoch=3h", "--profile", cluster.GetAdminProfilePath())
-	command.Env = append(command.Environ(), "XDG_CACHE_HOME="+t.TempDir())
-	testassert.RequireNoError(t, command.Run())
-	harness.StartEachPeer(cluster, majority)
-	var violation error
-	if getMergedEpoch(cluster) != 2*time.Hour {
-		violation = errors.New("the setting of a minority has replaced a confirmed one by its clock")
-	}
-	testassert.ExpectKnownIssue(t, violation)
 }

@@ -231,38 +231,6 @@ func TestInvitationOfADepartedPeerLeavesAgainAfterAnOfflineStart(t *testing.T) {
 	waitForRepeatedDeparture(t, cluster, second)
 }
 
-func TestKnownIssuePeerThatLeftUnderThePreviousReleaseRejoins(t *testing.T) {
-	t.Parallel()
-	binaryPath := harness.BuildPreviousRelease(t)
-	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 1})
-	peer := harness.ListNonWitnesses(cluster)[0]
-	peer.Kill()
-	backupPath := cluster.CopyDataDirectory(peer)
-	peer.CommandPrefix = []string{"sh", "-c", `shift; exec "$0" "$@"`, binaryPath}
-	cluster.StartPeer(peer)
-	harness.RunOnPeerDirectory(cluster, peer, "leave").ExpectExitCode(0)
-	cluster.WaitUntil("the peer has exited, and the others have saved its departure", func(context.Context) error {
-		if peer.IsRunning() || slices.ContainsFunc(cluster.GetPeers(), func(other *testcluster.Peer) bool {
-			return other != peer && !harness.ReadSavedTable(t, other).IsRetired(peer.ID)
-		}) {
-			return errors.New("it is running, or a table lacks the departure")
-		}
-		return nil
-	})
-	cluster.RestoreDataDirectory(peer, backupPath)
-	peer.CommandPrefix = nil
-	harness.WaitForListedPeer(cluster, peer, "the peer has left", func(row admin.Peer) bool { return row.State == admin.StateLeft })
-	cluster.StartPeer(peer)
-	var violation error
-	harness.WaitForListedPeer(cluster, peer, "the peer is active or has exited", func(row admin.Peer) bool {
-		if row.State == admin.StateActive {
-			violation = errors.New("a peer that had left is active")
-		}
-		return violation != nil || !peer.IsRunning()
-	})
-	testassert.ExpectKnownIssue(t, violation)
-}
-
 func TestLeaveRemovesTheDomainsThatAlertsName(t *testing.T) {
 	t.Parallel()
 	const domain = "198.51.100.7"

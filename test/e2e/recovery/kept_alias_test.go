@@ -30,9 +30,8 @@ func writeSecondContent(t *testing.T, peer *testcluster.Peer, label protocol.Lab
 	testassert.RequireNoError(t, errors.Join(writer.WriteKeys(protocol.NewTimestamp(time.Now())), store.Close()))
 }
 
-func TestKnownIssueSecondContentIsNotSavedFromAnEarlierRelease(t *testing.T) {
+func TestSecondContentOfAVersionIsSaved(t *testing.T) {
 	t.Parallel()
-	binaryPath := harness.BuildRelease(t, "71a83a0")
 	cluster, _ := startPausedGroup(t, 1)
 	holder, witnesses := cluster.GetHolder("papers/0"), cluster.GetWitnesses(0)
 	label := harness.ListPeerCopies(t, holder)[0].Label
@@ -41,23 +40,11 @@ func TestKnownIssueSecondContentIsNotSavedFromAnEarlierRelease(t *testing.T) {
 	other.Kill()
 	writeSecondContent(t, other, label)
 	cluster.StartPeer(other)
-	holder.Kill()
-	holder.CommandPrefix = []string{"sh", "-c", `shift; exec "$0" "$@"`, binaryPath}
-	cluster.StartPeer(holder)
 	harness.WaitForExitCode(t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
 	kept := testassert.RequireValue(cluster.Admin.ListKeptCopies(t.Context(), 0))
 	id := fmt.Sprintf("%s.%d", label.Object, label.GetAlias())
 	if !slices.ContainsFunc(kept, func(listed admin.RecordedCopy) bool { return listed.ID == id && listed.Holder == holder.ID }) {
 		t.Fatalf("the recovery keeps %+v, expected %s on peer %s", kept, id, holder.ID)
 	}
-	arguments := []string{"recover-group", "0", "--save", id, "--output", filepath.Join(t.TempDir(), "saved")}
-	var violation error
-	if output := cluster.RunCommand(arguments...); output.ExitCode != 0 {
-		violation = errors.New(output.Stderr)
-	}
-	holder.Kill()
-	holder.CommandPrefix = nil
-	cluster.StartPeer(holder)
-	harness.WaitForExitCode(t, cluster, 0, arguments...)
-	testassert.ExpectKnownIssue(t, violation)
+	harness.WaitForExitCode(t, cluster, 0, "recover-group", "0", "--save", id, "--output", filepath.Join(t.TempDir(), "saved"))
 }

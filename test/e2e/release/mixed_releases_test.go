@@ -42,13 +42,13 @@ func compareReplicas(ctx context.Context, c *testcluster.Cluster, witnesses []*t
 func TestHalfOfThePeersRunThePreviousRelease(t *testing.T) {
 	t.Parallel()
 	binaryPath := harness.BuildPreviousRelease(t)
-	c := testcluster.Start(t, testcluster.Options{PeerCount: 12, GroupCount: 1, WitnessCount: 5})
+	c := testcluster.Start(t, testcluster.Options{PeerCount: 12, GroupCount: 1, WitnessCount: 5, InitBinary: binaryPath})
 	// Half of the witnesses and half of the others restart with the previous release.
 	witnesses := c.GetWitnesses(0)
 	peers := slices.Concat(witnesses, slices.DeleteFunc(slices.Clone(c.GetPeers()), func(peer *testcluster.Peer) bool { return slices.Contains(witnesses, peer) }))
 	for index := 0; index < len(peers); index += 2 {
 		c.StopPeer(peers[index])
-		peers[index].CommandPrefix = []string{"sh", "-c", `shift; exec "$0" "$@"`, binaryPath}
+		testcluster.UseBinary(binaryPath, peers[index])
 		c.StartPeer(peers[index])
 	}
 	documents := testcluster.GenerateDocuments("mixed", 40, 1000)

@@ -1,0 +1,102 @@
+package protocol
+
+import (
+	"fmt"
+	"reflect"
+	"strconv"
+	"strings"
+)
+
+// FormatVersion names a set of messages, log commands and stored formats. A build supports every version up to NewestFormat.
+//
+// Three places have one. A peer announces the newest that it supports in its directory record. The archive has a target,
+// which an OrderFormat raises. Each group has one in its ledger, which RaiseFormat raises once all its witnesses support the target.
+//
+// To add a version, append a constant above formatCount. To gate a message or command, add since to its registration.
+// An appended field that changes the effect of a command needs a check of the ledger's version in the leader.
+type FormatVersion uint8
+
+// The versions. A released one never changes.
+const (
+	// FormatBase is the version of release c229af4, which knows no FormatVersion. It is zero, as a field that this release omits decodes to.
+	FormatBase FormatVersion = iota
+	// FormatVersioned is the first version that a ledger records.
+	FormatVersioned
+
+	formatCount
+
+	// NewestFormat is the version with which a new archive starts.
+	NewestFormat = formatCount - 1
+)
+
+// formatRegistrations uses kinds 87 to 99.
+var formatRegistrations = []registration{
+	register[RaiseFormat](87, noRoles),
+}
+
+// RaiseFormat raises the version of a group's ledger, and never lowers it. Only the leader proposes it. The reply is Done.
+//
+// A build that does not support Version cannot decode the command, nor a snapshot that follows it. Such a witness
+// therefore acknowledges neither this entry nor a later one, and cannot diverge from the others.
+type RaiseFormat struct {
+	Version FormatVersion
+}
+
+func (*RaiseFormat) markCommand() {}
+
+// CheckSupport returns an error if this build does not support v.
+func (v FormatVersion) CheckSupport() error {
+	if v > NewestFormat {
+		return NewError(CodeInvalid, "the format version is %d, and this release supports at most %d: upgrade custody", v, NewestFormat)
+	}
+	return nil
+}
+
+// since makes a message need a version. A leader proposes such a command only in a group with that version,
+// and a peer's reactor sends such a request only to a peer that supports it.
+func (r registration) since(version FormatVersion) registration {
+	r.format = version
+	return r
+}
+
+// GetRequiredFormat returns the version that introduced a message, or the body of a GroupRequest.
+func GetRequiredFormat(message Message) FormatVersion {
+	if request, isRequest := message.(*GroupRequest); isRequest {
+		message = request.Body.Message
+	}
+	return registrationsByType[reflect.TypeOf(message)].format
+}
+
+// CheckFormat returns an error with CodeIneligible if message needs a higher version than available.
+func CheckFormat(message Message, available FormatVersion) *Error {
+	if required := GetRequiredFormat(message); required > available {
+		return NewError(CodeIneligible, "%s needs format version %d, and its receiver has %d: the administrator must run 'custody upgrade finalize'",
+			GetOperationName(message), required, available)
+	}
+	return nil
+}
+
+// formatSeparator precedes the supported version in PeerRecord.SoftwareVersion. A field of its own would not
+// survive gossip, because a peer of FormatBase passes on only the fields that it knows.
+const formatSeparator = " format "
+
+// DescribeSoftware returns the PeerRecord.SoftwareVersion of a release that supports every version up to supported.
+func DescribeSoftware(release string, supported FormatVersion) string {
+	return fmt.Sprintf("%s%s%d", release, formatSeparator, supported)
+}
+
+// GetRelease returns SoftwareVersion without the supported version. It is empty for a bootstrap peer that has never run.
+func (r *PeerRecord) GetRelease() string {
+	release, _, _ := strings.Cut(r.SoftwareVersion, formatSeparator)
+	return release
+}
+
+// GetSupportedFormat returns the newest version that the peer supported when it published the record.
+func (r *PeerRecord) GetSupportedFormat() FormatVersion {
+	_, text, hasVersion := strings.Cut(r.SoftwareVersion, formatSeparator)
+	if !hasVersion {
+		return FormatBase
+	}
+	version, _ := strconv.ParseUint(text, 10, 8) // It is zero for a malformed number.
+	return FormatVersion(version)
+}
