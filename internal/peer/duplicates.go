@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// duplicateCallTimeout bounds each of the two calls that can delay a start.
+	// duplicateCallTimeout bounds each of the calls that can delay a start.
 	duplicateCallTimeout = 2 * time.Second
 	// ownRecordFanout is the number of peers that are asked for, or told, this peer's record.
 	ownRecordFanout = 8
@@ -30,9 +30,10 @@ func newDuplicateError(id protocol.PeerID, address string) error {
 // refuseDuplicateStart returns an error if a process with this peer's ID answers at its last address, or has left the archive.
 // It runs before this process listens, so that it can also ask the address that it will announce, as a copied data directory does.
 func (p *Peer) refuseDuplicateStart() error {
+	p.restoreAnnouncedDamage()
 	previous := getOwnRecord(p.table, p.GetID())
 	if previous.Record.ID == 0 {
-		previous = p.fetchOwnRecord()
+		previous = p.fetchOwnRecord(p.listInvitationContacts())
 	}
 	if previous.Record.ID == 0 {
 		return nil
@@ -57,15 +58,21 @@ func getOwnRecord(table *directory.Table, id protocol.PeerID) *protocol.OwnRecor
 	return own
 }
 
-// fetchOwnRecord returns the first record that a contact of the invitation has, or a zero value. Gossip may not have reached each contact.
-func (p *Peer) fetchOwnRecord() *protocol.OwnRecord {
+func (p *Peer) listInvitationContacts() (contacts []protocol.PeerRecord) {
+	for _, contact := range p.disk.Invitation.Contacts[:min(len(p.disk.Invitation.Contacts), ownRecordFanout)] {
+		contacts = append(contacts, protocol.PeerRecord{ID: contact.ID, Address: contact.Address})
+	}
+	return contacts
+}
+
+// fetchOwnRecord returns the first record of this peer that one of contacts has, or a zero value. Gossip may not have reached each contact.
+func (p *Peer) fetchOwnRecord(contacts []protocol.PeerRecord) *protocol.OwnRecord {
 	ctx, cancel := context.WithCancel(p.lifetime)
 	defer cancel()
-	contacts := p.disk.Invitation.Contacts[:min(len(p.disk.Invitation.Contacts), ownRecordFanout)]
 	replies := make(chan *protocol.OwnRecord, len(contacts))
 	for _, contact := range contacts {
 		p.tasks.Go(func() {
-			target := &protocol.OwnRecord{Record: protocol.PeerRecord{ID: contact.ID, Address: contact.Address}}
+			target := &protocol.OwnRecord{Record: contact}
 			reply, _ := protocol.CastReply[*protocol.OwnRecord](p.callRecord(ctx, target, &protocol.GetOwnRecord{}))
 			replies <- reply
 		})

@@ -307,7 +307,16 @@ func (f *fault) restoreOldDisk(ctx context.Context) error {
 	if f.random.IntN(2) == 0 { // Otherwise the volatile watermarks reveal the old disk before the restart check can.
 		err = errors.Join(err, f.archive.SimulateReboot(peer))
 	}
-	return errors.Join(err, peer.Start(ctx))
+	return errors.Join(err, f.startAfterDiskLoss(ctx, peer))
+}
+
+// startAfterDiskLoss clears the damage as the volunteer would, because a peer that has lost copies accepts no other until then.
+func (f *fault) startAfterDiskLoss(ctx context.Context, peer *testbed.Peer) error {
+	if err := peer.Start(ctx); err != nil {
+		return err
+	}
+	f.waitBetween(0, 3*time.Second)
+	return f.clearDamage(ctx, peer)
 }
 
 func (f *fault) emptyDisk(ctx context.Context) error {
@@ -316,7 +325,7 @@ func (f *fault) emptyDisk(ctx context.Context) error {
 		return removeStoredData(peer, (*datadir.Directory).GetCopiesPath, (*datadir.Directory).GetWitnessPath)
 	})
 	f.waitBetween(0, 3*time.Second)
-	return errors.Join(err, peer.Start(ctx))
+	return errors.Join(err, f.startAfterDiskLoss(ctx, peer))
 }
 
 // evacuateTargets runs a command that waits for empty disks. It then kills the peers, as a volunteer

@@ -259,7 +259,7 @@ func (d *disk) restoreImage(image diskImage) {
 	maps.Copy(d.copies, image.copies)
 	for key := range previous {
 		if _, isKept := d.copies[key]; !isKept {
-			d.host.cluster.oracle.lostCopies[key] = true
+			d.host.cluster.oracle.lostCopies[key], d.hasCausedDamage = true, true
 		}
 	}
 }

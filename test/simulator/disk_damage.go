@@ -173,7 +173,9 @@ func (d *disk) LoadDamageRecord() holder.DamageRecord { return d.damageRecord }
 
 // SaveDamageRecord implements holder.Store.
 func (d *disk) SaveDamageRecord(record holder.DamageRecord) {
-	if record.FaultCount > 0 && !d.hasCausedDamage {
+	// A restarted holder cannot tell a copy that it has lost from one whose handoff the restored witnesses have forgotten.
+	isMisled := d.host.cluster.oracle.hasForked && len(record.LostTransfers) > 0
+	if record.FaultCount > 0 && !d.hasCausedDamage && !isMisled {
 		d.host.cluster.failRun("peer %s blames its healthy disk for %d faults", d.host, record.FaultCount)
 	}
 	d.damageRecord = record

@@ -44,6 +44,7 @@ type damageState struct {
 	suspected map[*heldCopy]bool
 	counted   map[*heldCopy]bool        // Copies that record.FaultCount includes.
 	discarded map[protocol.CopyRef]bool // Copies that the volunteer has given up.
+	losses    lossFilter
 
 	timer       *reactor.Timer  // Runs verifyDamagedCopies.
 	rereadAt    reactor.Instant // See rereadPauseFactor.
@@ -61,6 +62,10 @@ func (h *Holder) startDamageTracking(stored []StoredBatch) {
 		record: h.store.LoadDamageRecord(), labelCount: h.store.GetDamagedLabelCount(), timer: h.reactor.NewTimer(h.verifyDamagedCopies),
 		suspected: map[*heldCopy]bool{}, counted: map[*heldCopy]bool{}, discarded: map[protocol.CopyRef]bool{},
 		notifiedGroups: map[protocol.GroupID]bool{}, absentGroups: map[protocol.GroupID]bool{},
+	}
+	h.damage.losses = lossFilter{
+		earlierLosses: h.damage.record.LostTransfers, firstReceived: map[protocol.GroupID]protocol.TransferID{},
+		isCleared: h.damage.labelCount > 0 && h.damage.labelCount <= h.damage.record.ClearedLabelCount, // Those labels explain the losses.
 	}
 	h.damage.timer.Reset(minVerificationDelay)
 	h.damage.checkCount++
@@ -248,6 +253,7 @@ func (h *Holder) sendDamageReports(g *group, copies []*heldCopy) {
 					reportedCount++
 				}
 			}
+			h.recordLostCopies(g.id, selected)
 			if reportedCount > 0 {
 				h.reactor.Logger.Error("current copies are unreadable", "group", g.id, "copy_count", reportedCount, "damage", damage)
 			}
@@ -377,10 +383,6 @@ func (h *Holder) addFoundCopies(found []StoredBatch) {
 				held = &heldCopy{batch: b}
 				b.copies = append(b.copies, held)
 			}
-			if held.isReported {
-				h.damage.counted[held] = true
-				h.addFaults(1)
-			}
 			held.label, held.isAbsent = label, false
 			h.inventory.copyCount, h.inventory.byteCount = h.inventory.copyCount+1, h.inventory.byteCount+label.Size
 			h.restoreCopy(held)
@@ -393,6 +395,7 @@ func (h *Holder) DiscardDamaged(refs []protocol.CopyRef) {
 	for _, ref := range refs {
 		if held := h.findCopy(ref); held != nil && held.state == stateDamaged {
 			h.damage.discarded[held.label.GetRef()] = true
+			h.damage.record.LostTransfers = h.damage.record.LostTransfers.Include(held.batch.group.id, ref.Transfer)
 		}
 	}
 	for _, b := range h.inventory.batches {

@@ -16,6 +16,8 @@ type DamageRecord struct {
 	ClearedLabelCount int
 	// SuspectedCopies have failed a read that their group does not know of yet.
 	SuspectedCopies []protocol.CopyRef `json:",omitempty"`
+	// LostTransfers has the last transfer of each group that has lost a copy here. A restart counts no loss up to it again.
+	LostTransfers TransferLimits `json:",omitempty"`
 }
 
 // IsDiskDamaging reports whether the peer must accept nothing and hand off its intact copies.
@@ -93,7 +95,11 @@ func (h *Holder) ClearDamage() {
 		held := h.findCopy(ref)
 		return held == nil || held.state == stateDamaged
 	})
-	h.damage.record = DamageRecord{ClearedCopies: append(cleared, getRefs(h.listUnreadableCopies())...), ClearedLabelCount: h.damage.labelCount}
+	h.damage.record = DamageRecord{
+		ClearedCopies: append(cleared, getRefs(h.listUnreadableCopies())...), ClearedLabelCount: h.damage.labelCount,
+		LostTransfers: h.damage.record.LostTransfers,
+	}
+	h.damage.losses.isCleared = true
 	clear(h.damage.counted)
 	h.resumeRereads()
 	h.store.SaveDamageRecord(h.damage.record)

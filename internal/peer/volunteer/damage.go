@@ -80,6 +80,7 @@ func discardScanned(directory *datadir.Directory, scan blobstore.ScanResult, lis
 	record.RecordErasedLabels(listed.DamagedLabelCount, 0)
 	for _, found := range damaged {
 		listed.Damaged = append(listed.Damaged, control.DamagedCopy{Copy: found.Label.GetRef(), Damage: found.Damage})
+		record.LostTransfers = record.LostTransfers.Include(found.Group, found.Label.Transfer)
 		if !slices.Contains(record.ClearedCopies, found.Label.GetRef()) {
 			record.FaultCount++
 		}
@@ -124,7 +125,8 @@ func clearStoppedDisk(directory *datadir.Directory) error {
 	if err != nil {
 		return err
 	}
-	record := holder.DamageRecord{ClearedLabelCount: scan.DamagedLabelCount}
+	previous, _ := directory.ReadDamageRecord() // The new record replaces an unreadable one.
+	record := holder.DamageRecord{ClearedLabelCount: scan.DamagedLabelCount, LostTransfers: previous.LostTransfers}
 	for _, found := range scan.Unreadable {
 		record.ClearedCopies = append(record.ClearedCopies, found.Label.GetRef())
 	}

@@ -1,0 +1,50 @@
+package disks
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"custody/test/e2e/harness"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+func TestPeerThatLostCopiesAcceptsNothingUntilCleared(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 1, PausesRotation: true})
+	peer := cluster.JoinPeer()
+	_, held := harness.FillPeer(t, cluster, peer, 2, 1000)
+	waitForFault := func() {
+		cluster.WaitUntil("status names the peer", func(context.Context) error {
+			if output := cluster.RunCommand("status").Stdout; !strings.Contains(output, peer.ID.String()) || !strings.Contains(output, "damaged_disk") {
+				return fmt.Errorf("it prints %s", output)
+			}
+			return nil
+		})
+	}
+	cluster.EmptyDisk(peer)
+	cluster.StartPeer(peer)
+	waitForFault()
+
+	// Neither the ledger nor the data directory shows the loss after this.
+	cluster.PutDocuments(held)
+	cluster.EmptyDisk(peer)
+	testassert.RequireNoError(t, os.Remove(filepath.Join(peer.DataDirectory, "damage")))
+	cluster.StartPeer(peer)
+	harness.ExpectOutputText(t, harness.RunOnPeerDirectory(cluster, peer, "doctor").ExpectExitCode(1).Stdout, "--clear-damage")
+	for index := range 20 {
+		cluster.PutDocuments(testcluster.GenerateDocuments(fmt.Sprintf("later/%d", index), 1, 100))
+	}
+	if count := len(harness.ListPeerCopies(t, peer)); count > 0 {
+		t.Fatalf("the peer has accepted %d copies, expected none", count)
+	}
+
+	peer.Kill()
+	harness.RunOnPeerDirectory(cluster, peer, "doctor", "--clear-damage").ExpectExitCode(0)
+	cluster.StartPeer(peer)
+	harness.FillPeer(t, cluster, peer, 1, 1000)
+}
