@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"custody/internal/base/units"
 )
 
 // Range is a named part of a run. It includes every Interval that overlaps it.
@@ -46,7 +48,7 @@ func (r *Result) AddRange(text string) error {
 }
 
 func (r *Result) parseBound(text string) (time.Time, error) {
-	if offset, err := time.ParseDuration(text); err == nil {
+	if offset, err := units.ParseDuration(text); err == nil {
 		return r.Intervals[0].Start.Add(offset), nil
 	}
 	return ParseTime(text)

@@ -5,9 +5,12 @@ import (
 	"io"
 	"os"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"custody/internal/base/units"
 	"custody/internal/protocol"
 )
 
@@ -47,4 +50,39 @@ func parseGroupID(text string) (protocol.GroupID, error) {
 		return 0, newUsageError("invalid group %q: expected a number that 'custody groups' lists", text)
 	}
 	return protocol.GroupID(value), nil
+}
+
+// durationValue is a pflag duration that also accepts the units of units.ParseDuration.
+type durationValue struct{ pflag.Value }
+
+func (v durationValue) Set(text string) error {
+	value, err := units.ParseDuration(text)
+	if err != nil {
+		return err
+	}
+	return v.Value.Set(value.String())
+}
+
+// extendDurationFlag does nothing unless flag is a duration.
+func extendDurationFlag(flag *pflag.Flag) {
+	if flag.Value.Type() != "duration" {
+		return
+	}
+	flag.Value = durationValue{flag.Value}
+	if flag.DefValue == "0s" { // The help text omits a default of "0", whatever the type.
+		flag.DefValue = "0"
+	}
+}
+
+// suggestCommands returns the end of a message that names the subcommands like the argument that usageErr calls unknown, if there are any.
+func suggestCommands(parent *cobra.Command, arguments []string, usageErr error) string {
+	parent.SuggestionsMinimumDistance = 2 // The default of cobra, which only its own message applies.
+	for _, argument := range arguments {
+		if strings.HasPrefix(usageErr.Error(), fmt.Sprintf("unknown command %q", argument)) {
+			if suggestions := parent.SuggestionsFor(argument); len(suggestions) > 0 {
+				return ": did you mean " + strings.Join(suggestions, " or ") + "?"
+			}
+		}
+	}
+	return ""
 }

@@ -38,7 +38,7 @@ The page shows nothing without the token. A non-loopback address requires TLS.`,
 			return connection.serveDashboard(command.Context(), listener, token)
 		})
 	}
-	return command
+	return markAsService(command)
 }
 
 // readDashboardToken returns a random token if path is empty.

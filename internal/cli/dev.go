@@ -71,7 +71,7 @@ Peer N listens on --base-port + N. A reopened archive keeps its peers, their por
 	flags.StringVar(&options.dashboardAddress, "dashboard", "", "loopback `host:port` of the dashboard (default: --base-port minus 2)")
 	addArchiveFlags(command, &options.spec, 10*time.Second, 64)
 	requireFlags(command, "dir")
-	return command
+	return markAsService(command)
 }
 
 func formatDevAddress(port int) string { return net.JoinHostPort(devHost, strconv.Itoa(port)) }

@@ -31,7 +31,7 @@ It prints a line that starts with "ready", and runs until it is interrupted.
 			return connection.serveGateway(command.Context(), listener, *hostNames...)
 		})
 	}
-	return command
+	return markAsService(command)
 }
 
 // serveGateway returns nil when ctx ends.

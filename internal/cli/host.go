@@ -64,7 +64,7 @@ only its own file. A bundle of an earlier release holds the key of every bootstr
 	requireFlags(command, "dir")
 	command.MarkFlagsMutuallyExclusive("address", "first")
 	command.MarkFlagsMutuallyExclusive("address", "count")
-	return command
+	return markAsService(command)
 }
 
 func runHost(ctx context.Context, app *application, options *hostOptions, peerArguments []string) error {

@@ -80,7 +80,7 @@ func (f *issuerFlags) runWithIssuer(ctx context.Context, app *application, run f
 
 // addLifetimeFlag defines and validates --lifetime.
 func addLifetimeFlag(command *cobra.Command, lifetime *time.Duration) {
-	command.Flags().DurationVar(lifetime, "lifetime", identity.DefaultLifetime, "validity of the new certificates, such as 720h")
+	command.Flags().DurationVar(lifetime, "lifetime", identity.DefaultLifetime, "validity of the new certificates, such as 30d")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if *lifetime < time.Minute {
 			return newUsageError("--lifetime is %s, expected at least 1m", *lifetime)

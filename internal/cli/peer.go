@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -52,7 +51,7 @@ SIGHUP stops it in the same way, with exit code 1.`,
 	addSettingFlags(flags, &options.overrides)
 	flags.DurationVar(&options.stopTimeout, "stop-timeout", defaultStopTimeout, "longest time to hand off documents before stopping")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "least severe log `level`: debug, info, warn or error; only debug logs the addresses of other machines")
-	return command
+	return markAsService(command)
 }
 
 func runPeer(command *cobra.Command, app *application, options *peerOptions) error {
@@ -72,8 +71,6 @@ func runPeer(command *cobra.Command, app *application, options *peerOptions) err
 	if err := settings.Validate(); err != nil {
 		return newUsageError("%w", err)
 	}
-	// Ctrl-C also ends the reader of a pipe, as in "custody peer 2>&1 | tee", and the handoffs must outlast it.
-	signal.Ignore(syscall.SIGPIPE)
 	secondSignal, stopWatching := watchSecondSignal()
 	defer stopWatching()
 	hangups := make(chan os.Signal, 1)
@@ -93,8 +90,9 @@ func runPeer(command *cobra.Command, app *application, options *peerOptions) err
 	if record.State != protocol.PeerActive {
 		app.printNotice("This peer's recorded state is %s, so it hands off everything and accepts nothing.", record.State)
 	}
-	printErr := app.printLine("ready: peer %s at %s", record.ID, record.Address)
-	if err = errors.Join(running.Run(command.Context()), printErr); err == nil && len(hangups) > 0 {
+	_ = app.printLine("ready: peer %s at %s", record.ID, record.Address) // The output of a service never fails.
+	err = running.Run(command.Context())
+	if err == nil && len(hangups) > 0 {
 		// A hangup is no stop request, so the exit code makes a service manager start the peer again.
 		return newExitError(exitFailure, errorInterrupted, "the peer has stopped after SIGHUP: start it again")
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"io"
 	"log/slog"
 	"regexp"
 	"slices"
@@ -25,10 +26,14 @@ func (a *application) createLogger(level slog.Level) *slog.Logger {
 	if level > slog.LevelDebug {
 		options.ReplaceAttr = redactAddresses
 	}
-	if a.isJSON {
-		return slog.New(slog.NewJSONHandler(a.stderr, options))
+	return slog.New(newLogHandler(a.stderr, a.isJSON, options))
+}
+
+func newLogHandler(destination io.Writer, isJSON bool, options *slog.HandlerOptions) slog.Handler {
+	if isJSON {
+		return slog.NewJSONHandler(destination, options)
 	}
-	return slog.New(slog.NewTextHandler(a.stderr, options))
+	return slog.NewTextHandler(destination, options)
 }
 
 func redactAddresses(_ []string, attribute slog.Attr) slog.Attr {

@@ -33,6 +33,7 @@ type application struct {
 
 	hasStarted    bool // Whether the command line was valid, so that the command's RunE began.
 	expiryWarning sync.Once
+	outputQueues  []*outputQueue // Those of a service.
 }
 
 // Run executes one command line, reports its error, and returns the exit code.
@@ -40,12 +41,17 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	app := &application{stdin: stdin, stdout: &trackedWriter{Writer: stdout}, stderr: stderr}
 	root := newRootCommand(app)
 	root.SetArgs(arguments)
+	defer func() {
+		for _, queue := range app.outputQueues {
+			queue.drainQueue()
+		}
+	}()
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return int(exitDone)
 	}
 	if !app.hasStarted {
-		err = newUsageError("%v", err)
+		err = newUsageError("%v%s", err, suggestCommands(command, arguments, err))
 		app.isJSON = app.isJSON || slices.Contains(arguments, "--json") // Parsing may have stopped before the flag.
 	}
 	return int(app.reportError(command, err))
@@ -59,6 +65,8 @@ func newRootCommand(app *application) *cobra.Command {
 		Version:       version.Get(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
+		// Its suggestions span several lines, whose control characters an error message would escape.
+		DisableSuggestions: true,
 	}
 	root.SetIn(app.stdin)
 	root.SetOut(app.stdout)
@@ -87,10 +95,12 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 	root.AddCommand(commands...)
 }
 
-// prepareCommands makes every command below parent record its start, and
-// makes a missing or unknown subcommand a usage error.
+// prepareCommands makes every command below parent record its start and accept
+// the durations of package units, and makes a missing or unknown subcommand a usage error.
 func (a *application) prepareCommands(parent *cobra.Command) {
+	parent.PersistentFlags().VisitAll(extendDurationFlag)
 	for _, command := range parent.Commands() {
+		command.Flags().VisitAll(extendDurationFlag)
 		run := command.RunE
 		if run == nil {
 			command.Args = cobra.NoArgs
@@ -101,7 +111,12 @@ func (a *application) prepareCommands(parent *cobra.Command) {
 			if a.timeout < 0 {
 				return newUsageError("--timeout is %s, expected a positive duration", a.timeout)
 			}
-			a.warnAboutPeerExpiry(command)
+			if command.Annotations[serviceAnnotation] != "" {
+				a.queueOutput()
+				a.warnAboutPeerExpiry(command)
+			} else {
+				defer a.warnAboutPeerExpiry(command) // A blocked stderr must not delay a report of danger.
+			}
 			return run(command, arguments)
 		}
 		a.prepareCommands(command)

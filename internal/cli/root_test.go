@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"custody/internal/protocol"
 )
@@ -73,5 +77,39 @@ func TestListKeepsUsersTextAsText(t *testing.T) {
 		if err != nil || !slices.Equal(strings.Fields(stdout.String()), strings.Fields(expected)) {
 			t.Errorf("output is %q and error is %v, expected %q", stdout.String(), err, expected)
 		}
+	}
+}
+
+func TestUnknownCommandGetsSuggestionsOnOneLine(t *testing.T) {
+	for line, expected := range map[string]string{
+		"stauts":       `unknown command "stauts" for "custody": did you mean stat or status?`,
+		"settings gte": `unknown command "gte" for "custody settings": did you mean get?`,
+	} {
+		var stderr strings.Builder
+		if Run(t.Context(), strings.Fields(line), nil, io.Discard, &stderr); !strings.HasPrefix(stderr.String(), "custody: "+expected+"\n") {
+			t.Errorf("%q printed %q, expected %q", line, stderr.String(), expected)
+		}
+	}
+}
+
+func TestEveryDurationFlagAcceptsDays(t *testing.T) {
+	var checkCommand func(command *cobra.Command)
+	flagCount := 0
+	checkCommand = func(command *cobra.Command) {
+		command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
+			if flag.Value.Type() != "duration" {
+				return
+			}
+			flagCount++
+			if err := flag.Value.Set("30d"); err != nil || flag.Value.String() != "720h0m0s" {
+				t.Errorf("%s --%s 30d is %s with the error %v", command.CommandPath(), flag.Name, flag.Value, err)
+			}
+		})
+		for _, child := range command.Commands() {
+			checkCommand(child)
+		}
+	}
+	if checkCommand(newRootCommand(&application{stdout: &trackedWriter{}})); flagCount == 0 {
+		t.Error("no flag is a duration")
 	}
 }

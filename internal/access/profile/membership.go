@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"custody/internal/access/identity"
+	"custody/internal/base/units"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
@@ -111,7 +112,7 @@ func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error {
-	value, err := time.ParseDuration(string(text))
+	value, err := units.ParseDuration(string(text))
 	*d = Duration(value)
 	return err
 }

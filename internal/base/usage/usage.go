@@ -1,4 +1,4 @@
-// Package usage counts the messages, handshakes and fsyncs of this process, by cause.
+// Package usage counts the messages, handshakes, fsyncs and dropped log lines of this process, by cause.
 package usage
 
 import (
@@ -16,10 +16,11 @@ const (
 	Handshakes       Resource = "handshakes"         // Of dialled connections, by their first message or their channel.
 	FailedDials      Resource = "failed_dials"       // By the same causes as Handshakes.
 	Fsyncs           Resource = "fsyncs"             // By file name.
+	DroppedLines     Resource = "dropped_lines"      // Of output and logs, by stream.
 )
 
 // Resources lists every Resource.
-var Resources = []Resource{SentMessages, SentMessageBytes, Handshakes, FailedDials, Fsyncs}
+var Resources = []Resource{SentMessages, SentMessageBytes, Handshakes, FailedDials, Fsyncs, DroppedLines}
 
 // maxCauseCount bounds the counters of one resource in a process that writes many files. Further causes count as "other".
 const maxCauseCount = 256

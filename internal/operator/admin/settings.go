@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"custody/internal/access/profile"
+	"custody/internal/base/units"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
@@ -59,7 +60,7 @@ func (s *Settings) ApplyAssignment(assignment string) error {
 	key, value, _ := strings.Cut(strings.ToLower(strings.ReplaceAll(assignment, " ", "")), "=")
 	switch rotation := Rotation(value); {
 	case key == "epoch":
-		epoch, err := time.ParseDuration(value)
+		epoch, err := units.ParseDuration(value)
 		if err != nil {
 			return protocol.NewError(protocol.CodeInvalid, "epoch is %q, expected a duration such as 90s or 10m", value)
 		}
