@@ -109,4 +109,16 @@ var routingMutations = []mutation{
 		name: "each call of a read has its own timeout", file: "core/operation/read.go", tests: "LateRange",
 		original: "query, r.retrier.getRemaining(),", replacement: "query, r.options.Timeout,",
 	},
+	{
+		name: "client trusts its last contacts after a suspension", file: "core/routing/viewer.go", tests: "ClientFindsTheCurrent",
+		original: "if v.hasMissedComparisons() {", replacement: "if false {",
+	},
+	{
+		name: "comparison that spans a suspension counts as recent", file: "core/routing/viewer.go", tests: "ClientFindsTheCurrent",
+		original: "v.comparedAt-v.viewStartedAt+", replacement: "",
+	},
+	{
+		name: "newer route is fetched from any peer", file: "core/routing/viewer.go", tests: "ClientFindsTheCurrent",
+		original: "!v.reactor.IsSuspect(source.ID)", replacement: "false",
+	},
 }

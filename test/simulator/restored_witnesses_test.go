@@ -200,31 +200,60 @@ func TestKnownIssueRestoredWitnessesThatReachNoOtherPeerAnswerANewClient(t *test
 	testassert.ExpectKnownIssue(t, violation)
 }
 
-// The restored witnesses are most of the peers, and were the last to answer the client, which reaches all peers after its suspension.
-func TestKnownIssueRestoredWitnessesAnswerASuspendedClient(t *testing.T) {
+// The restored witnesses are most of the peers, and were the last to answer the client, which reaches all peers after its absence.
+func TestClientFindsTheCurrentWitnessesAfterASuspensionOrAnOutage(t *testing.T) {
 	t.Parallel()
 	size := restoreShape
 	size.peerCount, size.witnessCount = 11, 7
-	var violation error
-	runScript(t, size, func(c *cluster) {
-		c.setRotationPaused(true)
-		founders, suspended := c.listWitnesses(), c.startClient(protocol.RoleWriter)
-		c.clients[0] = suspended
-		removeCut := c.addCut(func(from, to protocol.PeerID) bool {
-			return from == suspended.process.Caller.ID && !slices.Contains(founders, c.hostsByID[to])
+	for name, beginAbsence := range map[string]func(*cluster, *client) (end func()){
+		"suspension": func(_ *cluster, cl *client) func() {
+			cl.process.Pause()
+			return cl.process.Resume
+		},
+		"suspension of the monotonic clock during a comparison": func(c *cluster, cl *client) func() {
+			confirmationCount := 0
+			c.ObserveSend = func(sender *simnet.Process, _ protocol.PeerID, envelope protocol.Envelope, _ int) {
+				if query, isQuery := envelope.Body.Message.(*protocol.GetView); isQuery && query.ConfirmsLease && sender == cl.process {
+					confirmationCount++
+				}
+			}
+			c.assertTrue(c.RunUntil(time.Minute, func() bool { return confirmationCount >= 3 }), "the client has started no comparison")
+			cl.process.Pause()
+			pausedAt := c.GetNow()
+			return func() {
+				cl.process.RewindClocks(c.GetNow() - pausedAt)
+				cl.process.WallClockOffset += c.GetNow() - pausedAt
+				cl.process.Resume()
+				c.RunFor(100 * time.Millisecond)
+			}
+		},
+		"outage": func(c *cluster, cl *client) func() {
+			return c.addCut(func(from, to protocol.PeerID) bool { return from == cl.process.Caller.ID || to == cl.process.Caller.ID })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, size, func(c *cluster) {
+				c.setRotationPaused(true)
+				founders, absent := c.listWitnesses(), c.startClient(protocol.RoleWriter)
+				c.clients[0] = absent
+				removeCut := c.addCut(func(from, to protocol.PeerID) bool {
+					return from == absent.process.Caller.ID && !slices.Contains(founders, c.hostsByID[to])
+				})
+				c.assertResult(c.readFirstObject(), resultNotFound)
+				c.RunFor(time.Minute)
+				endAbsence := beginAbsence(c, absent)
+				removeCut()
+				c.moveGroupAndRestoreWitnesses()
+				c.RunFor(40 * time.Second)
+				endAbsence()
+				c.clients[0] = absent
+				first := c.readFirstObject()
+				c.assertTrue(first.result == resultRefused || first.value == 1, "the first read is %+v, expected a refusal or the stored value", *first)
+				c.RunFor(30 * time.Second)
+				c.assertFirstObjectIs(1)
+			})
 		})
-		c.assertResult(c.readFirstObject(), resultNotFound)
-		c.RunFor(time.Minute)
-		suspended.process.Pause()
-		removeCut()
-		c.moveGroupAndRestoreWitnesses()
-		c.RunFor(40 * time.Second)
-		suspended.process.Resume()
-		if c.clients[0] = suspended; c.readFirstObject().result == resultNotFound {
-			violation = errors.New("an acknowledged store is not found")
-		}
-	})
-	testassert.ExpectKnownIssue(t, violation)
+	}
 }
 
 func TestComparisonGivesItsLastCandidateTheWholeGracePeriod(t *testing.T) {

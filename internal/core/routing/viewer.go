@@ -90,6 +90,7 @@ type viewer struct {
 type usedGroup struct {
 	addedAt       reactor.Instant
 	routePosition protocol.Position // The highest in View.NewerRoutes.
+	routeSource   Contact           // The peer whose view had routePosition.
 }
 
 type routeWaiter struct {
@@ -167,6 +168,13 @@ func (v *viewer) isViewFresh(requiredStart reactor.Instant) bool {
 	return v.hasView && v.getAge(v.comparedAt, v.comparedAtWallTime) < timing.MaxViewAge && v.viewStartedAt >= requiredStart
 }
 
+// hasMissedComparisons reports whether a suspension or an outage has followed the start of the last successful comparison.
+// The peers that answered that one may since have been restored, and have ended the lease in which they answer as isolated.
+// Only other peers would know the newer routes, so the next comparison asks every candidate.
+func (v *viewer) hasMissedComparisons() bool {
+	return v.hasView && v.comparedAt-v.viewStartedAt+v.getAge(v.comparedAt, v.comparedAtWallTime) >= timing.MaxViewAge
+}
+
 func (v *viewer) hasWaiters() bool { return len(v.runningWaiters)+len(v.waiters) > 0 }
 
 // awaitFreshView runs done at once if the last comparison is recent enough, and otherwise after one that is.
@@ -186,6 +194,9 @@ func (v *viewer) compareViews() {
 	v.startedAt, v.startedAtWallTime = v.reactor.GetNow(), v.reactor.Clock.GetWallTime()
 	v.isComparing, v.isDue, v.runningWaiters, v.waiters = true, false, v.waiters, nil
 	poll := &viewPoll{viewer: v, request: &protocol.GetView{}, requiredCount: requiredViewCount, untried: v.listCandidates()}
+	if v.hasMissedComparisons() {
+		poll.requiredCount = math.MaxInt
+	}
 	for _, candidate := range poll.untried {
 		poll.request.Peers = append(poll.request.Peers, candidate.ID)
 	}
@@ -295,7 +306,14 @@ func (v *viewer) fetchRoutes() {
 	}
 	waiters := v.routeWaiters[:count]
 	v.isFetching, v.routeWaiters = true, v.routeWaiters[count:]
-	poll := &viewPoll{viewer: v, request: request, untried: v.listCandidates(), done: func([]peerView, error) {
+	candidates := v.listCandidates()
+	// The usual candidates may all be restored peers, which never learn a newer route.
+	if index := slices.IndexFunc(request.Groups, v.lacksNewestRoute); index >= 0 {
+		if source := v.usedGroups[request.Groups[index]].routeSource; !v.reactor.IsSuspect(source.ID) {
+			candidates = slices.Insert(candidates, 0, source)
+		}
+	}
+	poll := &viewPoll{viewer: v, request: request, untried: candidates, done: func([]peerView, error) {
 		for _, waiter := range waiters {
 			waiter.done()
 		}
@@ -313,8 +331,8 @@ func (v *viewer) mergeView(view peerView) {
 		v.generations[known.Group] = max(v.generations[known.Group], known.Generation)
 	}
 	for _, newer := range view.NewerRoutes {
-		if used := v.usedGroups[newer.Group]; used != nil {
-			used.routePosition = max(used.routePosition, newer.Position)
+		if used := v.usedGroups[newer.Group]; used != nil && newer.Position >= used.routePosition {
+			used.routePosition, used.routeSource = newer.Position, view.contact
 		}
 	}
 	v.responsive = slices.DeleteFunc(v.responsive, func(c Contact) bool { return c.ID == view.contact.ID || v.isRetired(c.ID) })
