@@ -50,7 +50,7 @@ var holderMutations = []mutation{
 	},
 	{
 		name: "wipe on unknown", file: "core/holder/reconcile.go", tests: "RecoveryWithoutSurvivor",
-		original: "case protocol.CopyStatusObsolete:", replacement: "case protocol.CopyStatusObsolete, protocol.CopyStatusUnknown:",
+		original: "case retention.ActionWipe:", replacement: "case retention.ActionWipe, retention.ActionWait:",
 	},
 	{
 		name: "second stream replaces a finished copy", file: "core/holder/receive.go", tests: "RepeatedStream",
@@ -115,5 +115,17 @@ var holderMutations = []mutation{
 	{
 		name: "order confirmed before it is saved", file: "core/node/requests.go", tests: "OrderIsDurable",
 		original: "request.Caller.Role != protocol.RoleAdministrator", replacement: "true",
+	},
+	{
+		name: "receiver aborts a pending store", file: "core/holder/reconcile.go", tests: "RestartedReceiverCommitsAStore",
+		original: "if !b.isCommittableStore() ||", replacement: "if true ||",
+	},
+	{
+		name: "receiver commits a store without a read-back", file: "core/holder/reconcile.go", tests: "RestartedReceiverCommitsNoCorrupt",
+		original: "if len(h.selectVerifiedCopies(b.group.id, undamaged)) < len(undamaged) {", replacement: "if false {",
+	},
+	{
+		name: "receiver disowns a store that it will commit", file: "core/holder/admission.go", tests: "RestartedReceiverCommitsAStore",
+		original: "stored != nil &&", replacement: "false && stored != nil &&",
 	},
 }

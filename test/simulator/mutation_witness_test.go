@@ -29,4 +29,8 @@ var witnessMutations = []mutation{
 		name: "stores never delayed for a reader", file: "core/witness/reads.go", tests: "HotKey",
 		original: "if request.DelayStores {", replacement: "if false {",
 	},
+	{
+		name: "restored leader aborts the store of an absent receiver", file: "core/witness/supervision.go", tests: "RestartedReceiverCommitsAStore",
+		original: "return !isStore ||", replacement: "return true ||",
+	},
 }

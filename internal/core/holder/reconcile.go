@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"custody/internal/core/reactor"
+	"custody/internal/core/retention"
 	"custody/internal/core/routing"
 	"custody/internal/protocol"
 )
@@ -103,12 +104,22 @@ func (h *Holder) newCheck(g *group, copies []*heldCopy) *protocol.CheckCopies {
 	return query
 }
 
-// markForeignCopies logs each foreign copy once.
-func (h *Holder) markForeignCopies(g *group, copies []*heldCopy, indexes []int) {
-	markedCount := 0
+// selectByIndex ignores an index that is out of range, because another peer has sent indexes.
+func selectByIndex(copies []*heldCopy, indexes []int) (selected []*heldCopy) {
 	for _, index := range indexes {
-		if index >= 0 && index < len(copies) && !copies[index].isForeign {
-			copies[index].isForeign = true
+		if index >= 0 && index < len(copies) {
+			selected = append(selected, copies[index])
+		}
+	}
+	return selected
+}
+
+// markForeignCopies logs each foreign copy once.
+func (h *Holder) markForeignCopies(g *group, copies []*heldCopy) {
+	markedCount := 0
+	for _, held := range copies {
+		if !held.isForeign {
+			held.isForeign = true
 			markedCount++
 		}
 	}
@@ -138,15 +149,21 @@ func (h *Holder) requestCopyStatuses(g *group, request protocol.Message, copies 
 	hasDigests := h.hasInheritedVersion(g, copies)
 	routing.Call(h.router, g.id, request, h.router.ScaleTimeout(g.id, queryTimeout), func(reply *protocol.CopyStatuses, err error) {
 		lacksDigests := !hasDigests && h.hasInheritedVersion(g, copies) // The peer has learnt of a recovery since.
-		if h.recordGroupResult(g, err); err == nil && len(reply.CopyStatuses) == len(copies) && !lacksDigests {
-			h.markForeignCopies(g, copies, reply.ForeignIndexes)
+		h.recordGroupResult(g, err)
+		if err == nil && len(reply.CopyStatuses) == len(copies) && !lacksDigests {
+			h.markForeignCopies(g, selectByIndex(copies, reply.ForeignIndexes))
 			for index, status := range reply.CopyStatuses {
+				copies[index].isMarked = false
 				if status == protocol.CopyStatusCurrent && !copies[index].isForeign {
 					copies[index].batch.advanceOrigin(reply.LastCommand)
 				}
 			}
-			h.withdrawDamageMarks(g, copies, reply)
-			done(getEffectiveStatuses(copies, reply))
+			marked := selectByIndex(copies, reply.MarkedIndexes)
+			for _, held := range marked {
+				held.isMarked = true
+			}
+			h.withdrawDamageMarks(g, marked, reply.MarkRevision)
+			done(reply.CopyStatuses)
 			return
 		}
 		for _, b := range getBatches(copies) {
@@ -156,27 +173,26 @@ func (h *Holder) requestCopyStatuses(g *group, request protocol.Message, copies 
 	})
 }
 
-// applyCopyStatuses is the only code that decides to wipe a copy, apart from the volunteer's DiscardDamaged.
+// applyCopyStatuses carries out retention.DecideCopyAction for each copy. Apart from DiscardDamaged, no other code wipes one.
 func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []protocol.CopyStatus) {
 	var obsolete, undecided, pending, unreported, unrecoverable, spares, retained []*heldCopy
 	generation := h.table.GetRoute(g.id).Position.GetGeneration()
+	isEvacuating, isRevoked := h.isEvacuating(), h.table.IsRevoked(h.reactor.Self)
 	for index, held := range copies {
 		if held.isObsolete() {
 			continue
 		}
-		copyStatus := statuses[index]
-		held.isUnknown, held.isSpare = copyStatus == protocol.CopyStatusUnknown, copyStatus == protocol.CopyStatusSpare
+		action, _ := retention.DecideCopyAction(retention.CopyFacts{
+			Status: statuses[index], IsMarkedDamaged: held.isMarked, IsDamaged: held.state == stateDamaged, IsAbsent: held.isAbsent,
+			IsInherited: protocol.Position(held.label.Version).GetGeneration() < generation, IsEvacuating: isEvacuating, IsRevoked: isRevoked,
+		})
+		held.isUnknown, held.isSpare = statuses[index] == protocol.CopyStatusUnknown, action == retention.ActionRescue
 		held.isRetained = held.isRetained && held.state == stateDamaged
-		isInherited := protocol.Position(held.label.Version).GetGeneration() < generation
-		// An evacuation does not wait for the listing of a recovery. A salvage offers such copies itself.
-		if held.isUnknown && isInherited && (held.isAbsent || h.isEvacuating() && !h.table.IsRevoked(h.reactor.Self)) {
-			copyStatus = protocol.CopyStatusOrphaned
-		}
-		switch copyStatus {
-		case protocol.CopyStatusObsolete:
+		switch action {
+		case retention.ActionWipe:
 			obsolete = append(obsolete, held)
 			h.wipeHistory.addCopy(obsoleteCopy{held.label.GetRef(), generation}, h.reactor.GetNow())
-		case protocol.CopyStatusCurrent, protocol.CopyStatusLeaving:
+		case retention.ActionHold, retention.ActionAwaitHandoff:
 			// If another check is already requested, this copy status may predate the end of a handoff.
 			if held.state == stateUnconfirmed && !held.batch.needsCheck {
 				held.setState(stateCurrent)
@@ -186,12 +202,12 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 				held.isReported, held.isRetained = false, false
 				unreported = append(unreported, held)
 			}
-			if copyStatus == protocol.CopyStatusLeaving && held.state != stateSending {
+			if action == retention.ActionAwaitHandoff && held.state != stateSending {
 				undecided = append(undecided, held)
 			}
-		case protocol.CopyStatusPending:
+		case retention.ActionEndTransfer:
 			pending, undecided = append(pending, held), append(undecided, held)
-		case protocol.CopyStatusSpare, protocol.CopyStatusUnadopted, protocol.CopyStatusOrphaned:
+		case retention.ActionRescue, retention.ActionAwaitAdoption, retention.ActionQuarantine:
 			if held.state == stateDamaged && !held.hasSentDamage && statuses[index] == protocol.CopyStatusOrphaned {
 				unreported = append(unreported, held)
 			}
@@ -199,10 +215,10 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 			case held.isAbsent:
 				unrecoverable = append(unrecoverable, held)
 			case held.state == stateSending:
-			case held.state == stateDamaged || copyStatus == protocol.CopyStatusOrphaned && !h.isHandoffDue(held.batch):
+			case held.state == stateDamaged || action == retention.ActionQuarantine && !h.isHandoffDue(held.batch):
 				h.retainCopy(held)
 				retained = append(retained, held)
-			case copyStatus == protocol.CopyStatusSpare || h.isHandoffDue(held.batch):
+			case action == retention.ActionRescue || h.isHandoffDue(held.batch):
 				spares, undecided = append(spares, held), append(undecided, held)
 			default:
 				undecided = append(undecided, held)
@@ -218,14 +234,40 @@ func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []prot
 		h.requestCheck(b, retainedCheckInterval)
 	}
 	for _, b := range getBatches(pending) {
-		// This peer's Commit was lost or never sent. Aborting decides the transfer one way or the other.
-		h.abortTransfer(g.id, b.transfer, func() {})
+		h.endPendingTransfer(b)
 	}
 	h.removeCopies(unrecoverable)
 	h.wipeCopies(g.id, obsolete)
 	h.sendDamageReports(g, unreported)
 	h.rescueCopies(g, spares)
 	h.requestScheduling()
+}
+
+// isCommittableStore reports whether the batch arrived by a store whose keys may all be durable.
+func (b *batch) isCommittableStore() bool {
+	return !b.hasFailedWrite && slices.ContainsFunc(b.copies, func(held *heldCopy) bool { return held.label.Version == protocol.Version(b.transfer) })
+}
+
+// endPendingTransfer decides a transfer whose Commit was lost or never sent. Only a later copy status tells the outcome.
+//
+// Restored witnesses may also have lost a Commit that they had acknowledged. A handoff is aborted nevertheless, because
+// the leader then verifies the sender's copy. A store has no other copy, so it is committed: its client either has
+// the acknowledgement or has been told that the outcome is unknown, and a commit is right in both cases.
+func (h *Holder) endPendingTransfer(b *batch) {
+	undamaged := slices.DeleteFunc(slices.Clone(b.copies), func(held *heldCopy) bool { return held.state == stateDamaged || held.isObsolete() })
+	if !b.isCommittableStore() || len(undamaged) == 0 {
+		h.abortTransfer(b.group.id, b.transfer, func() {})
+		return
+	}
+	// A restart may have interrupted the read-back. The next check finds its result.
+	if len(h.selectVerifiedCopies(b.group.id, undamaged)) < len(undamaged) {
+		return
+	}
+	commit := &protocol.Commit{Transfer: b.transfer}
+	for _, held := range undamaged {
+		commit.Objects = append(commit.Objects, protocol.VerifiedObject{Object: held.label.Object, Digest: held.label.Digest})
+	}
+	routing.Call(h.router, b.group.id, commit, h.router.ScaleTimeout(b.group.id, commandTimeout), func(*protocol.Outcome, error) {})
 }
 
 func (h *Holder) wipeCopies(id protocol.GroupID, copies []*heldCopy) {

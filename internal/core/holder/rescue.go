@@ -12,7 +12,8 @@ const retainedCheckInterval = 10 * time.Second
 
 // retainCopy leaves an orphaned copy to a rescue when it is due, or lists a damaged one that the group does not recognize but still needs.
 func (h *Holder) retainCopy(held *heldCopy) {
-	if held.isRetained = true; held.state == stateDamaged {
+	held.isRetained = true
+	if held.state == stateDamaged {
 		held.isReported = true
 	} else {
 		held.setState(stateUnconfirmed)
@@ -61,16 +62,4 @@ func (h *Holder) offerSpares(outgoing *handoff, done func(receiver protocol.Peer
 		return
 	}
 	h.offerAsSalvage(outgoing, members[h.reactor.Random.IntN(len(members))].Peer, done)
-}
-
-// getEffectiveStatuses treats a copy as a spare if its record is marked as damaged although the holder knows of no damage.
-// The disk may have recovered, and only the digest check of a handoff removes the mark.
-func getEffectiveStatuses(copies []*heldCopy, reply *protocol.CopyStatuses) []protocol.CopyStatus {
-	statuses := slices.Clone(reply.CopyStatuses)
-	for _, index := range reply.MarkedIndexes {
-		if index >= 0 && index < len(copies) && copies[index].state != stateDamaged {
-			statuses[index] = protocol.CopyStatusSpare
-		}
-	}
-	return statuses
 }

@@ -35,7 +35,8 @@ func (h *Holder) selectVerifiedCopies(id protocol.GroupID, copies []*heldCopy) (
 		}
 		var unreadable []protocol.CopyRef
 		for _, held := range unread {
-			if held.isVerifying = false; slices.Contains(readable, held.label.GetRef()) {
+			held.isVerifying = false
+			if slices.Contains(readable, held.label.GetRef()) {
 				held.verifiedUntil = h.reactor.GetNow() + verificationLifetime
 			} else {
 				unreadable = append(unreadable, held.label.GetRef())
@@ -46,16 +47,13 @@ func (h *Holder) selectVerifiedCopies(id protocol.GroupID, copies []*heldCopy) (
 	return verified
 }
 
-// withdrawDamageMarks has the group clear the marks in reply whose copies are intact. The next check repeats it, because a marked copy stays undecided.
-func (h *Holder) withdrawDamageMarks(g *group, copies []*heldCopy, reply *protocol.CopyStatuses) {
-	var marked []*heldCopy
-	for _, index := range reply.MarkedIndexes {
-		if index >= 0 && index < len(copies) && reply.MarkRevision != 0 {
-			marked = append(marked, copies[index])
-		}
+// withdrawDamageMarks has the group clear the marks of those copies that are intact. The next check repeats it, because a marked copy stays undecided.
+func (h *Holder) withdrawDamageMarks(g *group, marked []*heldCopy, markRevision uint64) {
+	if markRevision == 0 {
+		return
 	}
 	if verified := h.selectVerifiedCopies(g.id, marked); len(verified) > 0 {
-		withdrawal := &protocol.ReportDamage{Copies: getRefs(verified), Digests: h.getDigests(g, verified), MarkRevision: reply.MarkRevision}
+		withdrawal := &protocol.ReportDamage{Copies: getRefs(verified), Digests: h.getDigests(g, verified), MarkRevision: markRevision}
 		routing.Call(h.router, g.id, withdrawal, h.router.ScaleTimeout(g.id, queryTimeout), func(*protocol.CopyStatuses, error) {})
 	}
 }

@@ -75,8 +75,11 @@ func (r *Replica) expireRollbackEvidencePeriod() {
 	}
 }
 
+// MayBeRestored reports whether the leader's replica has recently resumed after a reboot, in a group without a leader.
+func (l *Leader) MayBeRestored() bool { return l.reactor.GetNow() < l.replica.rollbackEvidenceDeadline }
+
 // DisqualifyGroup stops a group whose log a foreign copy of holder contradicts, so that a recovery adopts such copies.
-// Any peer can claim one. So it does nothing unless the leader's replica has recently resumed after a reboot, in a group without a leader.
+// Any peer can claim one. So it does nothing unless MayBeRestored holds.
 func (l *Leader) DisqualifyGroup(holder protocol.PeerID) {
 	r := l.replica
 	if !l.IsCurrent() || l.reactor.GetNow() >= r.rollbackEvidenceDeadline {

@@ -160,20 +160,26 @@ func (s *supervisor) recordTransferReport(id protocol.TransferID) *protocol.Erro
 	return nil
 }
 
+// mayAbortUnanswered reports whether a transfer may be aborted although its receiver has not answered a probe.
+// Restored witnesses may have lost the Commit of a store, and an abort would have its only copy wiped. Its receiver commits it again.
+func (s *supervisor) mayAbortUnanswered(isStore bool, receiver protocol.PeerID) bool {
+	return !isStore || !s.leader.MayBeRestored() || s.table.IsRetired(receiver)
+}
+
 // probeTransfers aborts each old transfer that its receiver is not working on.
 func (s *supervisor) probeTransfers() {
 	now, previous := s.reactor.GetNow(), s.lastProbeTimes
 	s.lastProbeTimes = map[protocol.TransferID]reactor.Instant{}
 	for pending := range s.leader.GetLedger().IterateTransfers() {
-		id := pending.ID
+		id, isStore, receiver := pending.ID, len(pending.Items) > 0, pending.Receiver
 		// The interval is scaled anew at each tick, so that a slowdown that has ended delays no probe.
 		last, found := previous[id]
 		isDue := found && now-last >= s.reactor.ScaleTimeout(transferProbeInterval)
 		if isDue {
 			probe := &protocol.ProbeTransfer{Group: s.group, Transfer: id}
-			reactor.Call(s.reactor, pending.Receiver, probe, s.reactor.ScalePeerTimeout(pending.Receiver, transferProbeTimeout), func(_ *protocol.Done, err error) {
+			reactor.Call(s.reactor, receiver, probe, s.reactor.ScalePeerTimeout(receiver, transferProbeTimeout), func(_ *protocol.Done, err error) {
 				// A receiver that this peer cannot reach may have reported through another witness meanwhile.
-				if err != nil && (protocol.GetCode(err) == protocol.CodeMissing || s.lastProbeTimes[id] <= now) {
+				if err != nil && (protocol.GetCode(err) == protocol.CodeMissing || s.lastProbeTimes[id] <= now && s.mayAbortUnanswered(isStore, receiver)) {
 					s.proposeOwnCommand(&protocol.Abort{Transfer: id})
 				}
 			})
