@@ -20,6 +20,11 @@
 #define DAMAGE_COUNT 0 /* The number of copies that disks may corrupt. */
 #endif
 
+#ifndef ALLOWS_REBUILDS
+#define ALLOWS_REBUILDS 0
+#endif
+#define REBUILT_OBJECT 0
+
 #define MASK(index) (1 << (index))
 #define HAS(set, index) (((set) & MASK(index)) != 0)
 #define FOR_EACH_OBJECT for (eachObject : 0 .. OBJECT_COUNT - 1)
@@ -37,6 +42,7 @@ typedef Transfer {
   unsigned request : 2;  /* The ID of a store request, or 0 for a handoff. */
   unsigned prepared : 2; /* The objects that the sender streams. */
   unsigned pending : 2;  /* The objects that may still commit. */
+  unsigned replaced : 3; /* Of a rebuild: the copy that was current when it was prepared. Otherwise 0. */
 
   /* The receiver's memory and disk. */
   unsigned stage : 2;
@@ -73,6 +79,7 @@ byte returnedTransfer; /* An intact copy of the damaged record's version, whose 
 hidden byte eachObject, eachTransfer, sourceTransfer, committedObjects;
 hidden byte currentCopyIsDurable, currentCopyIsLatest, keyHasBytes, readIsLatest;
 hidden byte spareCopyIsWipeable, versionIncreases, requestAppliesOnce, lastIntactCopyIsKept, newCopyIsIntact;
+hidden byte rebuildReplacesItsCopy, hasPendingHandoff;
 
 #define VERSION(object) transfers[current[object]].contents[object]
 #define IS_DAMAGED (reportedTransfer != 0 && reportedTransfer == current[DAMAGED_OBJECT])
@@ -117,7 +124,26 @@ inline cancelObjectIf(condition, object) {
   }
 }
 
-inline cancelHandoff(object) { cancelObjectIf(transfers[eachTransfer].request == 0, object) }
+/* A rebuild is a transfer without a sender. Whatever cancels a handoff of its object cancels it too. */
+inline cancelHandoff(object, cancelsRebuild) {
+  cancelObjectIf(transfers[eachTransfer].request == 0 && (cancelsRebuild || transfers[eachTransfer].replaced == 0), object)
+}
+
+#ifdef WEAKEN_HANDOFF_KEEPS_REBUILD
+#define HANDOFF_CANCELS_REBUILD false
+#else
+#define HANDOFF_CANCELS_REBUILD true
+#endif
+#ifdef WEAKEN_STORE_KEEPS_REBUILD
+#define STORE_CANCELS_REBUILD false
+#else
+#define STORE_CANCELS_REBUILD true
+#endif
+#ifdef WEAKEN_DELETE_KEEPS_REBUILD
+#define DELETE_CANCELS_REBUILD false
+#else
+#define DELETE_CANCELS_REBUILD true
+#endif
 
 inline addToNewTransfer(object, version) {
   transfers[lastTransfer].prepared = transfers[lastTransfer].prepared | MASK(object);
@@ -139,10 +165,40 @@ inline prepareHandoff(source0, source1, peer) {
   FOR_EACH_OBJECT {
     sourceTransfer = (eachObject == 0 -> source0 : source1);
     if
-    :: sourceTransfer != 0 -> cancelHandoff(eachObject); addToNewTransfer(eachObject, transfers[sourceTransfer].contents[eachObject])
+    :: sourceTransfer != 0 -> cancelHandoff(eachObject, HANDOFF_CANCELS_REBUILD); addToNewTransfer(eachObject, transfers[sourceTransfer].contents[eachObject])
     :: else
     fi
   }
+}
+
+#ifdef WEAKEN_REBUILD_WITHOUT_RECORD
+#define HAS_REBUILT_RECORD true
+#else
+#define HAS_REBUILT_RECORD (current[REBUILT_OBJECT] != 0)
+#endif
+#if defined(WEAKEN_REBUILD_STRIPED_VERSION) || defined(WEAKEN_REBUILD_WITHOUT_RECORD)
+#define REBUILT_VERSION 1
+#else
+#define REBUILT_VERSION VERSION(REBUILT_OBJECT)
+#endif
+
+/* The leader may suspect any holder at any time, and the sources may decode to other bytes than the record's digest names. */
+inline prepareRebuild(peer, decodesWrongly) {
+  hasPendingHandoff = false;
+#ifndef WEAKEN_REBUILD_BESIDE_HANDOFF
+  FOR_EACH_TRANSFER {
+    hasPendingHandoff = hasPendingHandoff || transfers[eachTransfer].request == 0 && HAS(transfers[eachTransfer].pending, REBUILT_OBJECT)
+  };
+#endif
+  if
+  :: !hasPendingHandoff ->
+    lastTransfer++;
+    transfers[lastTransfer].receiver = peer;
+    transfers[lastTransfer].replaced = current[REBUILT_OBJECT];
+    transfers[lastTransfer].hasCorruptSource = decodesWrongly;
+    addToNewTransfer(REBUILT_OBJECT, REBUILT_VERSION)
+  :: else
+  fi
 }
 
 inline prepareStore(requestID, objects, peer) {
@@ -167,7 +223,7 @@ inline commitStoreItem(id) {
 #endif
   :: else ->
 #ifndef WEAKEN_STORE_KEEPS_HANDOFF
-    cancelHandoff(eachObject);
+    cancelHandoff(eachObject, STORE_CANCELS_REBUILD);
 #endif
     current[eachObject] = id;
     versionIncreases = id > highestVersion[eachObject];
@@ -192,6 +248,8 @@ inline commitTransfer(id, objects) {
     committedStores = committedStores | MASK(transfers[id].request)
   :: else
   fi;
+  rebuildReplacesItsCopy = committedObjects == 0 || transfers[id].replaced == 0 || transfers[id].replaced == current[REBUILT_OBJECT];
+  assert(rebuildReplacesItsCopy);
   transfers[id].pending = 0;
   FOR_EACH_OBJECT {
     if
@@ -207,7 +265,7 @@ inline deleteObject() {
   assert(requestAppliesOnce);
   hasDeleteOutcome = true;
 #ifndef WEAKEN_DELETE_KEEPS_HANDOFF
-  cancelHandoff(DELETED_OBJECT);
+  cancelHandoff(DELETED_OBJECT, DELETE_CANCELS_REBUILD);
 #endif
 #ifndef WEAKEN_DELETE_KEEPS_OLDER_STORES
   cancelObjectIf(transfers[eachTransfer].request != 0 && eachTransfer <= VERSION(DELETED_OBJECT), DELETED_OBJECT);
@@ -327,6 +385,7 @@ inline discardDeadState() {
     :: transfers[eachTransfer].pending == 0 ->
       transfers[eachTransfer].sentCommits = 0;
       transfers[eachTransfer].request = 0;
+      transfers[eachTransfer].replaced = 0;
       /* A late stream is explored only if it could meet a current copy. */
       if
       :: current[0] != eachTransfer && current[1] != eachTransfer -> transfers[eachTransfer].prepared = 0
@@ -370,6 +429,8 @@ inline chooseObjects() {
 
 #ifdef WEAKEN_RESCUE_WITHOUT_DIGEST
 #define MATCHES_DIGESTS(id, objects) true
+#elif defined(WEAKEN_REBUILD_WITHOUT_DIGEST)
+#define MATCHES_DIGESTS(id, objects) (transfers[id].replaced != 0 || !transfers[id].hasCorruptSource || !HAS(objects, DAMAGED_OBJECT))
 #else
 #define MATCHES_DIGESTS(id, objects) (!transfers[id].hasCorruptSource || !HAS(objects, DAMAGED_OBJECT))
 #endif
@@ -446,6 +507,9 @@ active proctype system() {
     :: lastTransfer < TRANSFER_COUNT -> /* PrepareStore. Request 1 stores both objects, and request 2 only object 0. */
       CHOOSE(id, 1, STORE_REQUEST_COUNT); CHOOSE(peer, 0, PEER_COUNT - 1);
       STEP(IS_NEW_STORE(id), prepareStore(id, (id == 1 -> ALL_OBJECTS : 1), peer))
+    :: ALLOWS_REBUILDS && lastTransfer < TRANSFER_COUNT && HAS_REBUILT_RECORD ->
+      CHOOSE(other, 0, 1); CHOOSE(peer, 0, PEER_COUNT - 1);
+      STEP(true, prepareRebuild(peer, other))
     :: IS_NEW_DELETE && current[DELETED_OBJECT] != 0 -> STEP(true, deleteObject())
     :: true -> chooseTransferStep()
     fi;

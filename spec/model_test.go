@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -19,6 +20,7 @@ const (
 	quorumReadModel = "quorum_read.pml"
 	standingModel   = "standing.pml"
 	restartModel    = "restart.pml"
+	stripeModel     = "stripe.pml"
 )
 
 // expectedViolations maps each weakened variant to the property that it breaks.
@@ -47,6 +49,23 @@ var expectedViolations = map[string]string{
 	"WEAKEN_WIPE_PENDING":                "currentCopyIsDurable",
 	"WEAKEN_WIPE_SPARE":                  "lastIntactCopyIsKept",
 	"WEAKEN_WIPE_WHOLE_BATCH":            "currentCopyIsDurable",
+
+	"WEAKEN_DELETE_KEEPS_REBUILD":    "rebuildReplacesItsCopy",
+	"WEAKEN_HANDOFF_KEEPS_REBUILD":   "rebuildReplacesItsCopy",
+	"WEAKEN_REBUILD_BESIDE_HANDOFF":  "rebuildReplacesItsCopy",
+	"WEAKEN_REBUILD_STRIPED_VERSION": "currentCopyIsLatest",
+	"WEAKEN_REBUILD_WITHOUT_DIGEST":  "newCopyIsIntact",
+	"WEAKEN_REBUILD_WITHOUT_RECORD":  "currentCopyIsLatest",
+	"WEAKEN_STORE_KEEPS_REBUILD":     "rebuildReplacesItsCopy",
+
+	"WEAKEN_CACHED_KEY_DECODES":        "decodedReadIsLatest",
+	"WEAKEN_END_ERASES_ONE_KEY":        "endedVersionHasNoKey",
+	"WEAKEN_END_IGNORES_SPARE_ROWS":    "protectedDocumentIsRecoverable",
+	"WEAKEN_END_LEAVES_ONE_SPARE_ROW":  "protectedDocumentIsRecoverable",
+	"WEAKEN_REMOVE_BEFORE_ENCODING":    "protectedDocumentIsRecoverable",
+	"WEAKEN_REMOVE_IGNORES_MEMBERS":    "protectedDocumentIsRecoverable",
+	"WEAKEN_REMOVE_IGNORES_SPARE_ROWS": "protectedDocumentIsRecoverable",
+	"WEAKEN_UNDISPERSED_SHARD_COUNTS":  "protectedDocumentIsRecoverable",
 
 	"WEAKEN_ANY_REPLICA_COUNTS":           "readIsLatest",
 	"WEAKEN_APPLIED_STATE_SUFFICES":       "readIsLatest",
@@ -89,6 +108,9 @@ func readModel(t *testing.T, modelFileName string) []byte {
 
 func requireTools(t *testing.T) {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("-short omits the model checker")
+	}
 	for _, tool := range []string{"spin", "cc"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			testassert.SkipOutsideCI(t, "%s is not installed; on Debian, run: apt-get install spin gcc", tool)
@@ -106,7 +128,7 @@ func runVerifier(t *testing.T, modelFileName, optimization string, definitions .
 	for _, arguments := range [][]string{
 		slices.Concat([]string{"spin"}, definitions, []string{"-a", modelFileName}),
 		{"cc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=2048", "-o", "pan", "pan.c"},
-		{filepath.Join(directory, "pan"), "-n", "-w22"},
+		{filepath.Join(directory, "pan"), "-n", "-w22", "-m1000000"},
 	} {
 		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 		command.Dir = directory
@@ -122,12 +144,14 @@ func TestProtocolHasNoViolation(t *testing.T) {
 	requireTools(t)
 	t.Parallel()
 	for name, arguments := range map[string][]string{
-		"2 peers and 4 transfers":                   {custodyModel, "-DPEER_COUNT=2", "-DTRANSFER_COUNT=4"},
-		"3 peers, 3 transfers and 2 corrupt copies": {custodyModel, "-DPEER_COUNT=3", "-DTRANSFER_COUNT=3", "-DDAMAGE_COUNT=2"},
-		"a quorum read beside 3 entries":            {quorumReadModel},
-		"a client beside 2 revoked peers":           {standingModel},
-		"2 crashes of 1 of 5 voters":                {restartModel},
-		"4 crashes among 2 of 3 voters":             {restartModel, "-DVOTER_COUNT=3", "-DFIRST_FAULTY=1", "-DMAX_CRASH_COUNT=4"},
+		"2 peers and 4 transfers":                           {custodyModel, "-DPEER_COUNT=2", "-DTRANSFER_COUNT=4"},
+		"3 peers, 3 transfers and 2 corrupt copies":         {custodyModel, "-DPEER_COUNT=3", "-DTRANSFER_COUNT=3", "-DDAMAGE_COUNT=2"},
+		"2 peers, 3 transfers, a corrupt copy and rebuilds": {custodyModel, "-DTRANSFER_COUNT=3", "-DDAMAGE_COUNT=1", "-DALLOWS_REBUILDS=1"},
+		"a stripe and its replacement":                      {stripeModel},
+		"a quorum read beside 3 entries":                    {quorumReadModel},
+		"a client beside 2 revoked peers":                   {standingModel},
+		"2 crashes of 1 of 5 voters":                        {restartModel},
+		"4 crashes among 2 of 3 voters":                     {restartModel, "-DVOTER_COUNT=3", "-DFIRST_FAULTY=1", "-DMAX_CRASH_COUNT=4"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -147,7 +171,7 @@ func TestEachWeakenedVariantFails(t *testing.T) {
 	for variant, property := range expectedViolations {
 		t.Run(variant, func(t *testing.T) {
 			t.Parallel()
-			report := runVerifier(t, models[variant], "-O0", "-DTRANSFER_COUNT=3", "-DDAMAGE_COUNT=1", "-D"+variant)
+			report := runVerifier(t, models[variant], "-O0", "-DTRANSFER_COUNT=3", "-DDAMAGE_COUNT=1", "-DALLOWS_REBUILDS="+strconv.FormatBool(strings.Contains(variant, "REBUILD")), "-D"+variant)
 			if !strings.Contains(report, "assertion violated "+property) {
 				t.Fatalf("expected a violation of %s:\n%s", property, report)
 			}
@@ -158,7 +182,7 @@ func TestEachWeakenedVariantFails(t *testing.T) {
 func mapVariantsToModels(t *testing.T) map[string]string {
 	t.Helper()
 	models := map[string]string{}
-	for _, model := range []string{custodyModel, quorumReadModel, standingModel, restartModel} {
+	for _, model := range []string{custodyModel, quorumReadModel, standingModel, restartModel, stripeModel} {
 		for _, variant := range variantPattern.FindAllString(string(readModel(t, model)), -1) {
 			models[variant] = model
 		}
