@@ -20,6 +20,12 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Recovery of many groups](mass-recovery.md)
 - [Running two releases together](mixed-releases.md)
 
+## Parity and collections
+
+- [Parity across documents: the code and its format](parity-code.md)
+- [What the models of parity say](parity-models.md)
+- [The keys of a collection](collection-keys.md)
+
 ## Witnesses
 
 - [Raft hosting, election clocks and latency](core-structure.md)

@@ -1,0 +1,36 @@
+# The keys of a collection
+
+## Problem
+
+One sealing key opens the whole archive. A depositor can read, an invited researcher reads every bucket, and a stolen key cannot be replaced.
+
+## Choice
+
+A collection has a permanent naming key and numbered generations. Each generation has an HPKE key pair for content keys, and a symmetric key for attributes.
+`sealing.Keys` serves both kinds of object, so no caller has a second path.
+
+| Question | Rejected | Chosen, and why |
+|---|---|---|
+| Key exchange | X25519: 32 bytes | ML-KEM-768 with X25519, from `crypto/hpke`: 1,120 bytes. Today's objects have only symmetric keys, and every former holder may have retained a ciphertext. |
+| Attributes | Wrapped to the public key | A symmetric key that depositors have too. The public key would put 1,120 bytes into each custody record, and cost 19 s to list 100,000 documents. |
+| Later generations | Derived from the earlier one, or a hash chain | Random. A stolen key must not yield its successor, and a chain in the other direction limits the rotations. |
+| Position of the generation | The object's header only | The start of the sealed attributes, which the header contains. A witness has those, and so can enforce a minimum without a key. |
+| Rotation | Wrapping the old content key again | Storing the document again. Whoever has opened the old header knows that content key. |
+| Fingerprint key | One for each generation | The naming key, so that `import` can compare contents across a rotation. Fingerprints are inside the attributes. |
+
+Keys open only their own format version, so a peer cannot present an object of one kind as the other.
+
+## What a stolen keyring still reveals
+
+It derives every object ID and opens every sealed name, also later ones. It opens the versions of its own generations wherever their ciphertext was retained.
+A depositor's keyring opens the names, and the attributes of its generation, but no body.
+
+## Cost
+
+`go test ./internal/access/sealing -bench Header -cpu 1`, once, on a loaded 2.8 GHz Xeon:
+
+| | Archive's key | Collection |
+|---|---|---|
+| Sealing an empty document | 17 µs | 278 µs |
+| Opening a header | 5 µs | 187 µs |
+| Wrapped key | 48 bytes | 1,168 bytes |
