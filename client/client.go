@@ -71,7 +71,7 @@ func OpenAndRun(ctx context.Context, profilePath string, options Options, run fu
 		return wrapError("open", profilePath, err)
 	}
 	defer c.Close()
-	if c.profile.LacksKeyCheck {
+	if !c.profile.HasSignedKeyCheck() { // No call may use a key that the peers have yet to confirm.
 		if err := c.awaitConnection(ctx); err != nil {
 			return wrapError("open", profilePath, err)
 		}

@@ -61,11 +61,14 @@ func (f *issuerFlags) runWithIssuer(ctx context.Context, app *application, run f
 		return ctx.Err()
 	}
 	defer archive.Close()
-	// An unavailable group does not stop the command, which may be needed to repair it. Its profiles then lack the check too.
-	if err := archive.GetSession().VerifyProfile(connectContext, operator); errors.Is(err, session.ErrWrongProfile) {
+	// An unavailable group does not stop the command, which may be needed to repair it. Its certificates then lack the check too.
+	switch err := archive.GetSession().VerifyIssuerProfile(connectContext, operator); {
+	case errors.Is(err, session.ErrWrongProfile):
 		return err
-	} else if err != nil {
+	case err != nil:
 		app.printNotice("warning: %v", err)
+	default:
+		issuer.ConfirmKeys()
 	}
 	issuer.Contacts, issuer.CurrentEpoch = archive.ChooseContacts(), archive.GetSettings().Epoch
 	issuer.ListUnnamedPeers, issuer.HasCurrentContacts = archive.ListUnnamedPeers, true

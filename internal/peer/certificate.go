@@ -5,7 +5,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"custody/internal/access/identity"
 	"custody/internal/core/directory"
 	"custody/internal/core/membership"
 	"custody/internal/core/reactor"
@@ -40,7 +39,7 @@ func (p *Peer) maintainCertificate() {
 	var timer *reactor.Timer
 	timer = r.RunAfter(0, func() {
 		timer.Reset(expiryCheckInterval)
-		certificate := identity.Description{Subject: subject.Caller, Expiry: subject.GetExpiry()}
+		certificate := subject.GetDescription()
 		if warning := certificate.GetExpiryWarning(); warning != "" {
 			warnings.Do(func() { p.logger.Warn("the certificate needs renewal", "reason", warning) })
 		}

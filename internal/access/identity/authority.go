@@ -12,6 +12,8 @@ import (
 	"crypto/x509/pkix"
 	"encoding/binary"
 	"fmt"
+	"maps"
+	"net/url"
 	"time"
 
 	"custody/internal/protocol"
@@ -30,6 +32,7 @@ var validityStart = time.Date(1969, time.December, 1, 0, 0, 0, 0, time.UTC)
 type Authority struct {
 	certificate *x509.Certificate
 	key         ed25519.PrivateKey
+	keyChecks   KeyChecks
 }
 
 // CreateID returns a random ID that is not zero.
@@ -86,13 +89,18 @@ func (a *Authority) GetCertificate() string { return encodeCertificate(a.certifi
 // GetKey returns the private key, which also signs the revocation of an administrator.
 func (a *Authority) GetKey() ed25519.PrivateKey { return a.key }
 
+// CopyWithKeyChecks returns an Authority that signs keyChecks into each certificate. The caller must know that they are the archive's.
+func (a *Authority) CopyWithKeyChecks(keyChecks KeyChecks) *Authority {
+	return &Authority{certificate: a.certificate, key: a.key, keyChecks: keyChecks}
+}
+
 // Issue returns credentials with a new key for subject, valid until expiry.
 func (a *Authority) Issue(subject protocol.Caller, expiry time.Time) (Credentials, error) {
 	publicKey, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return Credentials{}, fmt.Errorf("generate key for %s: %w", subject.ID, err)
 	}
-	certificate, err := a.signCertificate(subject, publicKey, expiry)
+	certificate, err := a.signCertificate(subject, publicKey, expiry, a.keyChecks)
 	if err != nil {
 		return Credentials{}, err
 	}
@@ -100,7 +108,7 @@ func (a *Authority) Issue(subject protocol.Caller, expiry time.Time) (Credential
 }
 
 // Renew returns a PEM certificate with the subject and public key of certificateText, valid until expiry.
-// The old certificate may have expired, but this authority must have signed it.
+// The old certificate may have expired, but this authority must have signed it. It keeps the key checks that the Authority lacks.
 func (a *Authority) Renew(certificateText string, expiry time.Time) (string, error) {
 	certificate, err := parseCertificate(certificateText)
 	if err != nil {
@@ -110,15 +118,18 @@ func (a *Authority) Renew(certificateText string, expiry time.Time) (string, err
 	if err != nil {
 		return "", err
 	}
-	return a.signCertificate(subject, certificate.PublicKey.(ed25519.PublicKey), expiry)
+	keyChecks := parseClaims(certificate).keyChecks
+	maps.Copy(keyChecks, a.keyChecks)
+	return a.signCertificate(subject, certificate.PublicKey.(ed25519.PublicKey), expiry, keyChecks)
 }
 
-func (a *Authority) signCertificate(subject protocol.Caller, key ed25519.PublicKey, expiry time.Time) (string, error) {
+func (a *Authority) signCertificate(subject protocol.Caller, key ed25519.PublicKey, expiry time.Time, keyChecks KeyChecks) (string, error) {
 	template := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: subject.ID.String(), OrganizationalUnit: []string{subject.Role.String()}},
 		NotBefore: validityStart,
 		NotAfter:  expiry,
 		KeyUsage:  x509.KeyUsageDigitalSignature,
+		URIs:      []*url.URL{claims{issuedAt: time.Now(), keyChecks: keyChecks}.encodeURI()},
 	}
 	if _, err := parseSubject(template.Subject); err != nil {
 		return "", fmt.Errorf("issue certificate: %w", err)

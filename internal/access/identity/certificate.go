@@ -20,8 +20,9 @@ const (
 
 // Description is the content of a certificate.
 type Description struct {
-	Subject protocol.Caller
-	Expiry  time.Time
+	Subject  protocol.Caller
+	Expiry   time.Time
+	IssuedAt time.Time // Zero in a handshake, and for a certificate of an earlier release.
 }
 
 // DescribeCertificate parses a PEM certificate. It does not verify the signature.
@@ -31,7 +32,7 @@ func DescribeCertificate(text string) (Description, error) {
 		return Description{}, err
 	}
 	subject, err := parseSubject(certificate.Subject)
-	return Description{Subject: subject, Expiry: certificate.NotAfter}, err
+	return Description{Subject: subject, Expiry: certificate.NotAfter, IssuedAt: parseClaims(certificate).issuedAt}, err
 }
 
 func parseSubject(name pkix.Name) (protocol.Caller, error) {

@@ -45,6 +45,7 @@ type Identity struct {
 	authority *x509.Certificate
 	current   atomic.Pointer[tls.Certificate]
 	verified  verifiedSet
+	observed  observedKeyChecks
 }
 
 // Load parses credentials and checks that their parts belong together. It accepts an expired certificate.
@@ -68,6 +69,12 @@ func Load(credentials Credentials) (*Identity, error) {
 
 // GetExpiry returns the end of the certificate's validity.
 func (i *Identity) GetExpiry() time.Time { return i.current.Load().Leaf.NotAfter }
+
+// GetDescription returns the content of the certificate.
+func (i *Identity) GetDescription() Description {
+	certificate := i.current.Load().Leaf
+	return Description{Subject: i.Caller, Expiry: certificate.NotAfter, IssuedAt: parseClaims(certificate).issuedAt}
+}
 
 // CheckExpiry returns a CodeDenied error if the certificate has expired.
 func (i *Identity) CheckExpiry() error {

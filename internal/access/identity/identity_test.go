@@ -38,7 +38,7 @@ func runHandshake(t *testing.T, client, server *Identity, expected protocol.Peer
 			return
 		}
 		accepted := server.NewServer(serverSocket, hello)
-		if err = accepted.Handshake(); err == nil && DescribeRemote(accepted) != (Description{client.Caller, client.GetExpiry()}) {
+		if err = accepted.Handshake(); err == nil && DescribeRemote(accepted) != (Description{Subject: client.Caller, Expiry: client.GetExpiry()}) {
 			t.Errorf("server saw %v, expected %v", DescribeRemote(accepted), client.Caller)
 		}
 		serverResult <- err

@@ -25,10 +25,14 @@ func (i *Identity) verifyIssuerOnce(certificate *x509.Certificate) (protocol.Cal
 		return parseSubject(certificate.Subject)
 	}
 	subject, err := verifyIssuer(certificate, i.authority)
-	if err == nil {
-		i.verified.addDigest(digest)
+	if err != nil {
+		return subject, err
 	}
-	return subject, err
+	if i.Role != protocol.RolePeer { // A peer has no key to check.
+		i.observed.addCertificate(certificate)
+	}
+	i.verified.addDigest(digest)
+	return subject, nil
 }
 
 func (s *verifiedSet) hasDigest(digest [sha256.Size]byte) bool {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"custody/internal/access/identity"
 	"custody/internal/access/sealing"
 	"custody/internal/base/fsutil"
 	"custody/internal/base/textfile"
@@ -40,6 +41,7 @@ type document struct {
 }
 
 // keyCheckPattern captures the result of ComputeKeyCheck. It is in a comment, because earlier releases refuse unknown keys.
+// It is all that they check, and all that a profile has whose certificate they have issued.
 var keyCheckPattern = regexp.MustCompile(`# sealing_key_check: (\S+)`)
 
 // Load reads and validates a profile file.
@@ -66,9 +68,14 @@ func Parse(text []byte) (*Profile, error) {
 	}
 	text, _ = textfile.DecodeText(text) // DecodeTOML has reported its error.
 	match := keyCheckPattern.FindSubmatch(text)
-	if decoded.LacksKeyCheck = match == nil; match != nil && !bytes.EqualFold(match[1], decoded.ComputeKeyCheck()) {
+	signed, isSigned := decoded.Credentials.GetKeyChecks()[identity.ArchiveScope]
+	switch {
+	case match != nil && !bytes.EqualFold(match[1], decoded.ComputeKeyCheck()):
 		return nil, errors.New("sealing_key or archive.group_count does not match sealing_key_check: use an unchanged copy of the profile")
+	case isSigned && signed != string(decoded.ComputeKeyCheck()):
+		return nil, errors.New("sealing_key or archive.group_count does not match the signed key check of the certificate: use an unchanged copy of the profile")
 	}
+	decoded.LacksKeyCheck = match == nil && !isSigned
 	return &decoded.Profile, nil
 }
 
@@ -77,6 +84,16 @@ func (p *Profile) ComputeKeyCheck() []byte {
 	mac := hmac.New(sha256.New, p.SealingKey)
 	fmt.Fprintf(mac, "custody v1 profile check %d", p.Archive.GroupCount)
 	return fmt.Appendf(nil, "%.8x", mac.Sum(nil))
+}
+
+// ComputeKeyChecks returns what the authority signs about the keys of this profile.
+func (p *Profile) ComputeKeyChecks() identity.KeyChecks {
+	return identity.KeyChecks{identity.ArchiveScope: string(p.ComputeKeyCheck())}
+}
+
+// HasSignedKeyCheck reports whether the certificate confirms the sealing key and the group count.
+func (p *Profile) HasSignedKeyCheck() bool {
+	return p.Credentials.GetKeyChecks()[identity.ArchiveScope] == string(p.ComputeKeyCheck())
 }
 
 // Encode validates the profile and returns the contents of its file.

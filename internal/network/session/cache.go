@@ -22,8 +22,9 @@ const (
 	releasedSuffix = ".directory"
 )
 
-// verifiedSuffix is that of the file with the key check of the last profile that VerifyProfile has confirmed.
-const verifiedSuffix = ".verified"
+// verifiedSuffix is that of the file with the key check of the last profile that VerifyProfile has compared with the names.
+// The file ".verified" of earlier releases is ignored, because one name sufficed for it.
+const verifiedSuffix = ".sampled"
 
 // cache keeps a client's learned contacts on disk, so that a profile outlives its own. An administrator's has the
 // whole directory instead. A failure to read or write it is ignored, because the session can learn it all again.

@@ -123,6 +123,7 @@ func createIssuer(spec ArchiveSpec) (*Issuer, error) {
 		GroupCount: spec.GroupCount, WitnessCount: spec.WitnessCount, Epoch: spec.Epoch, OrderKey: orderKey,
 	})
 	issuer := newIssuer(authority, operator)
+	issuer.ConfirmKeys()
 	_, operator.Credentials, err = issuer.issueCredentials(protocol.RoleAdministrator)
 	return issuer, err
 }

@@ -75,7 +75,17 @@ func parseIssuer(operator *profile.Profile, authorityText string) (*Issuer, erro
 }
 
 func newIssuer(authority *identity.Authority, operator *profile.Profile) *Issuer {
-	return &Issuer{Contacts: operator.Contacts, Lifetime: identity.DefaultLifetime, authority: authority, operator: operator}
+	issuer := &Issuer{Contacts: operator.Contacts, Lifetime: identity.DefaultLifetime, authority: authority, operator: operator}
+	if operator.HasSignedKeyCheck() {
+		issuer.ConfirmKeys()
+	}
+	return issuer
+}
+
+// ConfirmKeys makes each later certificate state that the keys of the administrator's profile are those of the archive.
+// Clients refuse every other key from then on, so the caller must have evidence.
+func (i *Issuer) ConfirmKeys() {
+	i.authority = i.authority.CopyWithKeyChecks(i.operator.ComputeKeyChecks())
 }
 
 func (i *Issuer) getExpiry() time.Time { return time.Now().Add(i.Lifetime) }
