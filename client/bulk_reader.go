@@ -1,8 +1,6 @@
 package client
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -67,12 +65,10 @@ type readBatch struct {
 }
 
 type bulkRead struct {
-	object  target
-	holder  PeerID // A hint, or zero.
-	consume func(*Reader, error)
-	version Version // Zero unless a batch has supplied prefix.
-	prefix  []byte  // The first sealed bytes of version.
-	refusal error   // Nil unless a batch has confirmed that the document is on an absent holder.
+	object     target
+	holder     PeerID // A hint, or zero.
+	consume    func(*Reader, error)
+	prefetched prefetchResult
 }
 
 // NewBulkReader returns a BulkReader whose reads are bound to ctx. The caller must call Close after the last Get.
@@ -95,11 +91,11 @@ func (c *Client) NewBulkReader(ctx context.Context) *BulkReader {
 // consume runs exactly once, on another goroutine and concurrently with others, with the result that Client.Get
 // would return, or that of FindLoss for a lost document. It must not call the BulkReader. The Reader is closed when consume returns.
 func (b *BulkReader) Get(record Record, consume func(*Reader, error)) {
+	read := &bulkRead{object: b.client.resolveName(record.Name), holder: record.Holder, consume: consume}
 	if record.Holder == 0 || checkName(record.Name) != nil {
-		b.ready <- &bulkRead{object: target{name: record.Name}, holder: record.Holder, consume: consume}
+		b.ready <- read
 		return
 	}
-	read := &bulkRead{object: b.client.resolveName(record.Name), holder: record.Holder, consume: consume}
 	if record.Size > maxBatchedDocumentSize {
 		b.runAfterPresenceCheck(record.Holder, []*bulkRead{read}, func() { b.ready <- read })
 	} else if oldest := b.addRead(read, readDestination{peer: record.Holder, group: read.object.group}, record.Size); oldest != nil {
@@ -216,7 +212,7 @@ func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead, markReply f
 			switch read := reads[index]; {
 			case location.Holder == 0 || router.AcceptLocation(read.object.group, location, requestedAt) != nil:
 			case location.Holder == holder:
-				read.version, read.prefix = location.Copy.Version, bodies[index]
+				read.prefetched = prefetchResult{version: location.Copy.Version, prefix: bodies[index]}
 			default:
 				c.operations.SuggestHolder(location.Copy.Object, location.Holder)
 			}
@@ -247,7 +243,7 @@ func (b *BulkReader) refuseStrandedReads(holder PeerID, reads []*bulkRead) {
 	})
 	for range reads {
 		if read, _ := awaitValue(b.ctx, c, stranded); read != nil { // A read that is repeated alone reports the error.
-			read.refusal = wrapError("get", read.object.name, classifyError(CodeHolderUnreachable, cause, "holder %s is unreachable", holder))
+			read.prefetched.refusal = classifyError(CodeHolderUnreachable, cause, "holder %s is unreachable", holder)
 		}
 	}
 }
@@ -255,7 +251,7 @@ func (b *BulkReader) refuseStrandedReads(holder PeerID, reads []*bulkRead) {
 func (b *BulkReader) consumeReads() {
 	for read := range b.ready {
 		markReply, finishDownload := func() {}, func() {}
-		if read.version == 0 && read.refusal == nil {
+		if read.prefetched.isEmpty() {
 			markReply, finishDownload = b.client.windows.documents.startDownload(b.ctx)
 		}
 		b.load.runRead(b.ctx, read.holder, func() (*Reader, error) {
@@ -266,27 +262,13 @@ func (b *BulkReader) consumeReads() {
 	}
 }
 
+// openRead tells a lost document from a stranded one, unless its batch has done that.
 func (b *BulkReader) openRead(read *bulkRead) (*Reader, error) {
-	if read.version != 0 {
-		if reader, err := b.openPrefix(read); err == nil {
-			return reader, nil
+	reader, err := b.client.openDocument(b.ctx, read.object, GetOptions{}, read.prefetched)
+	if GetCode(err) == CodeHolderUnreachable && read.prefetched.refusal == nil {
+		if loss := b.client.FindLoss(b.ctx, read.object.name); loss != nil {
+			return nil, loss
 		}
 	}
-	if read.refusal != nil {
-		return nil, read.refusal
-	}
-	reader, err := b.client.Get(b.ctx, read.object.name, GetOptions{})
-	if GetCode(err) == CodeHolderUnreachable {
-		err = cmp.Or(b.client.FindLoss(b.ctx, read.object.name), err)
-	}
-	return reader, err
-}
-
-func (b *BulkReader) openPrefix(read *bulkRead) (*Reader, error) {
-	header, err := b.client.keys.ReadHeader(read.object.id, bytes.NewReader(read.prefix))
-	if err != nil {
-		return nil, err
-	}
-	source := &sealedReader{client: b.client, ctx: b.ctx, object: read.object, version: read.version}
-	return newReader(source, read.prefix, header, GetOptions{})
+	return reader, wrapError("get", read.object.name, err)
 }

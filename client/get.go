@@ -1,21 +1,12 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"io"
 	"io/fs"
 
 	"custody/internal/access/sealing"
-	"custody/internal/core/operation"
-	"custody/internal/protocol"
 )
-
-// prefetchSize is the number of sealed bytes that Get reads before it returns: any header and the first chunk.
-var prefetchSize = sealing.MaxHeaderSize + sealing.GetBodySize(sealing.ChunkSize)
-
-const wholeObjectLength = protocol.MaxObjectSize
 
 // GetOptions are the optional parameters of Get. The zero value reads the whole document.
 type GetOptions struct {
@@ -57,70 +48,8 @@ type Reader struct {
 // Get opens the version of a document that is current at some moment during the call.
 // ctx also governs the Reader, which the caller must close.
 func (c *Client) Get(ctx context.Context, name string, options GetOptions) (*Reader, error) {
-	if err := checkName(name); err != nil {
-		return nil, wrapError("get", name, err)
-	}
-	if options.Length < 0 {
-		return nil, wrapError("get", name, protocol.NewError(CodeInvalid, "Length is %d, expected at least 0", options.Length))
-	}
-	slot, err := c.readAdmission.acquireSlot(ctx)
-	if err != nil {
-		return nil, wrapError("get", name, err)
-	}
-	defer c.readAdmission.releaseSlot(slot)
-	source := &sealedReader{client: c, ctx: ctx, object: c.resolveName(name), viaPeer: options.ViaPeer, noWait: options.NoWait}
-	if options.UnlessVersion != 0 {
-		version, err := source.confirmVersion()
-		if version == options.UnlessVersion {
-			err = classifyError(CodePreconditionFailed, ErrNotModified, "version %d is current", version)
-		}
-		if err != nil {
-			return nil, wrapError("get", name, err)
-		}
-	}
-	for {
-		reader, err := c.openDocument(source, options)
-		if err == nil {
-			return reader, nil
-		}
-		source.closeBody()
-		if !errors.Is(err, operation.ErrVersionReplaced) {
-			return nil, wrapError("get", name, err)
-		}
-		source.discardVersion()
-	}
-}
-
-func (c *Client) openDocument(source *sealedReader, options GetOptions) (reader *Reader, err error) {
-	var prefix []byte
-	var header *sealing.Header
-	switch {
-	case options.Offset != 0 || options.Length != 0:
-		prefix, header, err = source.readHeader(prefetchSize)
-	case options.ViaPeer != 0 || options.NoWait:
-		prefix, header, err = source.readHeader(wholeObjectLength)
-	default:
-		prefix, header, err = source.readWhole()
-	}
-	if err != nil {
-		return nil, err
-	}
-	return newReader(source, prefix, header, options)
-}
-
-// newReader takes from source only the bytes that prefix, the start of the sealed object, lacks.
-func newReader(source *sealedReader, prefix []byte, header *sealing.Header, options GetOptions) (*Reader, error) {
-	offset, length := options.clampRange(header.Attributes.Size)
-	start, end := header.LocateRange(offset, length)
-	prefixSize := int64(len(prefix))
-	if err := source.selectRange(max(start, prefixSize), max(end, prefixSize)); err != nil {
-		return nil, err
-	}
-	return &Reader{
-		Info:   Info{Name: source.object.name, ObjectID: source.object.id, Version: source.version, Attributes: header.Attributes},
-		Offset: offset, Length: length, source: source,
-		plaintext: header.NewReader(io.MultiReader(bytes.NewReader(prefix[min(start, prefixSize):]), source), offset, length),
-	}, nil
+	reader, err := c.openDocument(ctx, c.resolveName(name), options, prefetchResult{})
+	return reader, wrapError("get", name, err)
 }
 
 // Read implements io.Reader, and returns only authenticated bytes. It continues at the new holder
@@ -159,9 +88,9 @@ type Header struct {
 func (c *Client) ReadHeader(ctx context.Context, id ObjectID) (Header, error) {
 	source := &sealedReader{client: c, ctx: ctx, object: target{id: id, group: id.GetGroup(c.groupCount)}}
 	defer source.closeBody()
-	_, header, err := source.readHeader(sealing.MaxHeaderSize)
+	opened, err := source.readHeader(sealing.MaxHeaderSize)
 	if err != nil {
 		return Header{}, wrapError("read the header of", id.String(), err)
 	}
-	return Header{Version: source.version, SealedName: header.Name, SealedAttributes: header.SealedAttributes}, nil
+	return Header{Version: source.version, SealedName: opened.header.Name, SealedAttributes: opened.header.SealedAttributes}, nil
 }

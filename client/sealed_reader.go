@@ -1,13 +1,11 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"io"
 
-	"custody/internal/access/sealing"
 	"custody/internal/core/operation"
 	"custody/internal/network/transport"
 	"custody/internal/protocol"
@@ -42,23 +40,6 @@ type readStep struct {
 	runExchange func()
 	header      *protocol.ReadHeader
 	err         error
-}
-
-// readHeader requests the first length bytes, and reads up to prefetchSize of them, which it returns as prefix.
-func (r *sealedReader) readHeader(length int64) (prefix []byte, header *sealing.Header, err error) {
-	if err := r.selectRange(0, length); err != nil {
-		return nil, nil, err
-	}
-	prefix = make([]byte, min(r.end, prefetchSize))
-	if _, err := io.ReadFull(r, prefix); err != nil {
-		return nil, nil, err
-	}
-	return r.openHeader(prefix)
-}
-
-func (r *sealedReader) openHeader(prefix []byte) ([]byte, *sealing.Header, error) {
-	header, err := r.client.keys.ReadHeader(r.object.id, bytes.NewReader(prefix))
-	return prefix, header, err
 }
 
 // confirmVersion asks only the witnesses for the current version. It returns zero if they record the copy as damaged.

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"custody/internal/access/sealing"
 )
 
 const (
@@ -62,19 +60,19 @@ func (t *downloadTable) finishDownload(id ObjectID) {
 	delete(t.running, id)
 }
 
-// readWhole is readHeader for the whole object. prefix is all of it if concurrent calls share it, and must not be modified.
-func (r *sealedReader) readWhole() (prefix []byte, header *sealing.Header, err error) {
+// readWhole is readHeader for the whole object. The prefix is all of it if concurrent calls share it.
+func (r *sealedReader) readWhole() (openedObject, error) {
 	downloads := &r.client.downloads
 	download, isCreated := downloads.joinDownload(r.object.id)
 	if !isCreated {
 		return r.followDownload(download)
 	}
 	defer downloads.finishDownload(r.object.id)
-	prefix, header, err = r.readHeader(wholeObjectLength)
+	opened, err := r.readHeader(wholeObjectLength)
 	close(download.opened)
-	if prefixSize := len(prefix); err == nil && r.end <= maxSharedSize && downloads.hasFollowers(download) {
-		prefix = slices.Grow(prefix, int(r.end)-prefixSize)[:r.end]
-		for remaining := prefix[prefixSize:]; len(remaining) > 0 && err == nil; {
+	if prefixSize := len(opened.prefix); err == nil && r.end <= maxSharedSize && downloads.hasFollowers(download) {
+		opened.prefix = slices.Grow(opened.prefix, int(r.end)-prefixSize)[:r.end]
+		for remaining := opened.prefix[prefixSize:]; len(remaining) > 0 && err == nil; {
 			var count int
 			r.startsNewCall = true // Progress renews the timeout, as in Reader.Read.
 			count, err = io.ReadAtLeast(r, remaining, 1)
@@ -82,24 +80,23 @@ func (r *sealedReader) readWhole() (prefix []byte, header *sealing.Header, err e
 		}
 	}
 	if err == nil && r.position == r.end {
-		download.version, download.sealed = r.version, prefix
+		download.version, download.sealed = r.version, opened.prefix
 	}
-	return prefix, header, err
+	return opened, err
 }
 
-func (r *sealedReader) followDownload(download *sharedDownload) (prefix []byte, header *sealing.Header, err error) {
+func (r *sealedReader) followDownload(download *sharedDownload) (openedObject, error) {
 	// The waits leave the call most of its timeout, so that a refusal names the party that failed.
 	timeout, startedAt := r.client.getTimeout(r.ctx), time.Now()
 	version, err := r.confirmVersion()
 	if err != nil {
-		return nil, nil, err
+		return openedObject{}, err
 	}
 	if !r.awaitSignal(download.opened, startedAt.Add(min(sharedHeaderTimeout, timeout/3))) ||
 		!r.awaitSignal(download.finished, startedAt.Add(min(sharedBodyTimeout, timeout/3))) || download.sealed == nil || download.version != version {
 		return r.readHeader(wholeObjectLength)
 	}
-	r.version, r.position, r.end = version, int64(len(download.sealed)), int64(len(download.sealed))
-	return r.openHeader(download.sealed)
+	return r.adoptPrefix(version, download.sealed)
 }
 
 func (r *sealedReader) awaitSignal(signal <-chan struct{}, deadline time.Time) bool {
