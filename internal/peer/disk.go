@@ -192,6 +192,10 @@ func (s copyStore) GetRetainedBytes() int64 { return s.peer.disk.store.GetRetain
 
 func (s copyStore) MayLackLabels() bool { return s.peer.disk.store.MayLackLabels() }
 
+func (s copyStore) MayLackGroupLabels(id protocol.GroupID) bool {
+	return s.peer.disk.store.MayLackGroupLabels(id)
+}
+
 func (s copyStore) HasZeroedLabels() bool { return s.peer.disk.store.HasZeroedLabels() }
 
 func (s copyStore) RetainUnlabelledSpace(isRetained bool) {

@@ -30,7 +30,6 @@ func newDuplicateError(id protocol.PeerID, address string) error {
 // refuseDuplicateStart returns an error if a process with this peer's ID answers at its last address, or has left the archive.
 // It runs before this process listens, so that it can also ask the address that it will announce, as a copied data directory does.
 func (p *Peer) refuseDuplicateStart() error {
-	p.restoreAnnouncedDamage()
 	previous := getOwnRecord(p.table, p.GetID())
 	if previous.Record.ID == 0 {
 		previous = p.fetchOwnRecord(p.listInvitationContacts())

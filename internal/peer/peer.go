@@ -120,6 +120,7 @@ func (p *Peer) startServices() (err error) {
 	if err := p.refuseDuplicateStart(); err != nil {
 		return err
 	}
+	p.restoreAnnouncedDamage()
 	listener, err := transport.Listen(p.config.Settings.Listen)
 	if err != nil {
 		return err

@@ -17,7 +17,7 @@
 - **Further gaps that this closed:** A deposed leader answered alone. A peer that had not yet learnt of its revocation misread the answer. A running recovery did not count for a revoked peer, nor a pending transfer for any. One part of a notification passed for all.
 - **Rejected:** Asking every group at every start, without a checksum. Every restarted peer has gaps, so none would become safe or reuse its space beside one unavailable group.
 - **Cost:** One unsynced write of 8 bytes for each batch and wipe, one directory sync for each start, 4 KiB of the quota, and one appended field. None was benchmarked.
-  A power failure invalidates the checksum, because a synced one would add an fsync to each transfer. The peer then asks every group, 2 a second: `TestKnownIssueRebootedPeerKeepsUnlabelledBytesBesideAnUnavailableGroup`.
+  A power failure invalidates the checksum, because a synced one would add an fsync to each transfer. The peer then asks every group, 2 a second. An [index of groups](../group-index.md) later ended its wait for the stopped ones.
 - **Limit:** No group lists a spare, or a copy whose ledgers are all lost, so a stale page still loses those. A leader of an earlier release confirms nothing to an enrolled peer, which takes its answer and its notifications.
   A checksum that is exactly as stale as the labels passes for a proof, also after a downgrade. Only a notification then keeps the bytes.
   A fix for each of the three losses was built and dropped, because a healthy peer has the same files:

@@ -257,6 +257,7 @@ func (d *disk) restoreImage(image diskImage) {
 	d.wasRestored = true
 	d.diskImage = diskImage{records: slices.Clone(image.records), copies: map[copyKey]storedCopy{}}
 	maps.Copy(d.copies, image.copies)
+	d.indexCopyGroups()
 	for key := range previous {
 		if _, isKept := d.copies[key]; !isKept {
 			d.host.cluster.oracle.lostCopies[key], d.hasCausedDamage = true, true

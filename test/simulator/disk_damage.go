@@ -22,14 +22,15 @@ type diskDamage struct {
 	setAside, readAsFree []copyKey
 	damageRecord         holder.DamageRecord
 
-	zeroedLabels           []copyKey // They read as zeros every time.
-	isMarked               bool      // Otherwise they resemble the free slots of an earlier release.
-	readsStalePage         bool      // They read as slots with a free marker instead.
-	wasClosed              bool      // The peer stopped cleanly, so it recognizes such a page as damage.
-	unreadableLabels       []copyKey // Every read of them fails.
-	lacksChecksum          bool      // The disk has the bytes of wiped copies, and no proof that it has read every label.
-	hasGaps                bool      // The disk has such bytes, with or without that proof. See shape.modelsChecksum.
-	unlabelledByteCount    int64     // Counts against the quota during the retention.
+	zeroedLabels           []copyKey          // They read as zeros every time.
+	isMarked               bool               // Otherwise they resemble the free slots of an earlier release.
+	readsStalePage         bool               // They read as slots with a free marker instead.
+	wasClosed              bool               // The peer stopped cleanly, so it recognizes such a page as damage.
+	unreadableLabels       []copyKey          // Every read of them fails.
+	lacksChecksum          bool               // The disk has the bytes of wiped copies, and no proof that it has read every label.
+	hasGaps                bool               // The disk has such bytes, with or without that proof. See shape.modelsChecksum.
+	indexedGroups          []protocol.GroupID // Those of the labels at each stop since the disk last had that proof.
+	unlabelledByteCount    int64              // Counts against the quota during the retention.
 	retainsUnlabelledSpace bool
 	requiresRetention      bool // The end of the retention fails the run, because a wipe or a transfer could then release the bytes.
 	permitsRelease         bool // Otherwise the release of their bytes fails the run.
@@ -121,8 +122,26 @@ func (d *disk) MayLackLabels() bool {
 	return len(d.zeroedLabels) > 0 || d.lacksChecksum || d.hasGaps && len(d.setAside)+len(d.readAsFree) > 0
 }
 
+// MayLackGroupLabels implements holder.Store.
+func (d *disk) MayLackGroupLabels(group protocol.GroupID) bool {
+	return d.MayLackLabels() && slices.Contains(d.indexedGroups, group)
+}
+
+func (d *disk) indexCopyGroups() {
+	for key := range d.copies {
+		d.indexedGroups = append(d.indexedGroups, d.host.cluster.getGroup(key.object))
+	}
+}
+
 // recordStop sets aside the gaps between the copies for the next start. Their checksum stays valid unless isInterrupted.
 func (d *disk) recordStop(isInterrupted bool) {
+	if !d.MayLackLabels() {
+		d.indexedGroups = nil
+	}
+	d.indexCopyGroups()
+	for _, incoming := range d.incomingStreams {
+		d.indexedGroups = append(d.indexedGroups, incoming.header.Group)
+	}
 	if d.host.cluster.modelsChecksum {
 		d.hasGaps = d.hasGaps || len(d.copies)+len(d.incomingStreams) > 0
 		d.lacksChecksum = d.lacksChecksum || d.hasGaps && isInterrupted

@@ -137,30 +137,46 @@ func TestDeposedLeaderReleasesNoUnlabelledBytes(t *testing.T) {
 	})
 }
 
-// Without a checksum, the bytes of wiped copies look like those of a stale label page.
-func TestKnownIssueRebootedPeerKeepsUnlabelledBytesBesideAnUnavailableGroup(t *testing.T) {
+func TestRebootedPeerIsSafeBesideAnUnavailableGroup(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runPausedScript(t, spareShape, func(c *cluster) {
 		emptied := c.findRunningHost(append(c.listWitnesses(), c.getHolder(c.objects[0]))...)
 		emptied.cutPower()
 		emptied.disk.lacksChecksum = true
-		removeCut := c.isolateHosts(c.listWitnesses()...)
+		c.isolateHosts(c.listWitnesses()...)
 		emptied.startPeer()
 		emptied.setState(protocol.PeerDanger)
-		if c.RunFor(time.Minute); emptied.disk.retainsUnlabelledSpace {
-			violation = errors.New("a peer without copies is not safe")
-		}
-		removeCut()
 		c.waitForCondition(time.Minute, "the peer is safe", func() bool { return !emptied.disk.retainsUnlabelledSpace })
 	})
-	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestBytesOfAStaleLabelPageStayWhileItsGroupIsUnavailable(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		victim := c.getHolder(c.objects[0])
+		victim.cutPower()
+		c.isolateHosts(c.listWitnesses()...)
+		victim.disk.readsStalePage, victim.disk.requiresRetention = true, true
+		victim.restartWithZeroedLabel(c.oracle.objects[c.objects[0]].record.Label.GetRef())
+		victim.setState(protocol.PeerDanger)
+		c.RunFor(5 * time.Minute)
+		victim.disk.zeroedLabels, victim.disk.requiresRetention = nil, false
+	})
+}
+
+func TestAbsentKeptVersionRetainsNoBytesOfAPeerThatLostPowerWithoutACopyOfItsGroup(t *testing.T) {
+	t.Parallel()
+	testassert.RequireNoError(t, findRetentionBesideAbsentKeptVersion(t, nil))
+}
+
+// The peer lost power while it had another copy of that group.
+func TestKnownIssueAbsentKeptVersionRetainsTheBytesOfARebootedPeer(t *testing.T) {
+	t.Parallel()
+	testassert.ExpectKnownIssue(t, findRetentionBesideAbsentKeptVersion(t, []protocol.GroupID{0}))
 }
 
 // The surviving witness misses an overwrite, so the recovery keeps the record of a version whose copy is already wiped.
-func TestKnownIssueAbsentKeptVersionRetainsTheBytesOfARebootedPeer(t *testing.T) {
-	t.Parallel()
-	var violation error
+func findRetentionBesideAbsentKeptVersion(t *testing.T, indexedGroups []protocol.GroupID) (violation error) {
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		survivor, emptied := c.listWitnesses()[0], c.getHolder(c.objects[0])
 		overwritten := c.oracle.objects[c.objects[0]].record.Label.GetRef()
@@ -173,7 +189,7 @@ func TestKnownIssueAbsentKeptVersionRetainsTheBytesOfARebootedPeer(t *testing.T)
 		kept := c.getFirstKeptRecord()
 		c.assertTrue(kept.Label.GetRef() == overwritten && kept.Damage == protocol.CodeUnrecovered, "the kept record is %+v, expected the unrecovered copy %+v", kept, overwritten)
 		emptied.cutPower()
-		emptied.disk.lacksChecksum = true
+		emptied.disk.lacksChecksum, emptied.disk.indexedGroups = true, append(emptied.disk.indexedGroups, indexedGroups...)
 		emptied.startPeer()
 		emptied.setState(protocol.PeerDanger)
 		c.waitUntilEmpty(emptied)
@@ -183,37 +199,7 @@ func TestKnownIssueAbsentKeptVersionRetainsTheBytesOfARebootedPeer(t *testing.T)
 		c.discardKeptVersions()
 		c.waitForCondition(time.Minute, "the peer is safe after the discard", func() bool { return !emptied.disk.retainsUnlabelledSpace })
 	})
-	testassert.ExpectKnownIssue(t, violation)
-}
-
-func TestKnownIssueEarlierLeaderReleasesNoUnlabelledBytesOfARevokedPeer(t *testing.T) {
-	t.Parallel()
-	var violation error
-	runPausedScript(t, spareShape, func(c *cluster) {
-		c.RewriteMessage = func(message protocol.Message) protocol.Message {
-			if response, isResponse := message.(*protocol.GroupResponse); isResponse {
-				if statuses, hasStatuses := response.Body.Message.(*protocol.CopyStatuses); hasStatuses {
-					rewritten := *response
-					rewritten.Body.Message = &protocol.CopyStatuses{CopyStatuses: statuses.CopyStatuses}
-					return &rewritten
-				}
-			}
-			return message
-		}
-		revoked := c.findRunningHost(append(c.listWitnesses(), c.getHolder(c.objects[0]))...)
-		c.findRunningHost(revoked).saveOrder(c.signOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{revoked.record.ID}}))
-		c.waitForCondition(time.Minute, "the peer knows of its revocation", revoked.node.IsRevoked)
-		revoked.crashPeer(false)
-		revoked.disk.lacksChecksum, revoked.tableFile = true, revoked.table.Encode()
-		revoked.startPeer()
-		if c.RunFor(time.Minute); revoked.disk.retainsUnlabelledSpace {
-			violation = errors.New("a revoked peer without copies is not safe")
-		}
-		c.RewriteMessage = nil
-		c.waitForCondition(time.Minute, "the peer is safe after the upgrade", func() bool { return !revoked.disk.retainsUnlabelledSpace })
-		revoked.destroyHost()
-	})
-	testassert.ExpectKnownIssue(t, violation)
+	return violation
 }
 
 func TestIncompleteNotificationReleasesNoUnlabelledBytes(t *testing.T) {

@@ -97,6 +97,22 @@ var holderMutations = []mutation{
 		original: "return r.FaultCount > 0 || ", replacement: "return ",
 	},
 	{
+		name: "peer that has lost copies keeps accepting", file: "core/holder/lost_copies.go", tests: "PeerThatLostCopies",
+		original: "return !f.isCleared &&", replacement: "return false &&",
+	},
+	{
+		name: "restored witnesses disable a running holder", file: "core/holder/lost_copies.go", tests: "BlameNoDisk",
+		original: "(!hasReceived || transfer < first)", replacement: "(!hasReceived || transfer < first || true)",
+	},
+	{
+		name: "stopped group retains no unlabelled bytes", file: "core/holder/damage.go", tests: "StaleLabelPageStayWhile",
+		original: " && !h.store.MayLackGroupLabels(id)", replacement: "",
+	},
+	{
+		name: "stopped group retains the bytes of every peer", file: "core/holder/damage.go", tests: "SafeBesideAnUnavailableGroup",
+		original: "isExcluded := check", replacement: "isExcluded := false && check",
+	},
+	{
 		name: "failed wipe repeated without a new copy status", file: "core/holder/reconcile.go", tests: "FailedWipe",
 		original: "h.reopenCopies(copies)", replacement: "h.reactor.RunAfter(wipeRetryDelay, func() { h.wipeCopies(id, copies) })",
 	},

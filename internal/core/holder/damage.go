@@ -70,7 +70,7 @@ func (h *Holder) startDamageTracking(stored []StoredBatch) {
 	h.damage.timer.Reset(minVerificationDelay)
 	h.damage.checkCount++
 	h.updateUnlabelledSpace()
-	check := &startCheck{}
+	check := &startCheck{trustsGroupIndex: true}
 	if len(stored) > 0 {
 		check.heldGroups = []protocol.GroupID{stored[0].Group}
 	}
@@ -89,6 +89,8 @@ type startCheck struct {
 	heldGroups          []protocol.GroupID // One group of which the disk had a copy, or none.
 	pending, unresolved []protocol.GroupID // To be asked in this pass, and in the next.
 	passCount           int
+	// trustsGroupIndex is false for groups that have listed a copy which the peer lacks.
+	trustsGroupIndex bool
 }
 
 // isCheckUrgent reports whether an evacuation, a sign of damage or the retained space justifies the load of asking all groups at once.
@@ -112,6 +114,11 @@ func (h *Holder) queryPendingGroups(check *startCheck) {
 		query := &protocol.CheckCopies{RequestsNotification: mayLackLabels && !h.damage.notifiedGroups[id], ChecksUnservedCopies: mayLackLabels}
 		query.ChecksSpares = h.store.HasZeroedLabels()
 		routing.Call(h.router, id, query, h.router.ScaleTimeout(id, queryTimeout), func(reply *protocol.CopyStatuses, err error) {
+			// The disk had no label of such a group, so the peer does not wait while that group is stopped or recovering.
+			isExcluded := check.trustsGroupIndex && mayLackLabels && !h.store.MayLackGroupLabels(id)
+			if isExcluded && (err != nil || reply.MayHoldUnservedCopy && !h.table.IsRevoked(h.reactor.Self)) {
+				reply, err = &protocol.CopyStatuses{ListsNoCopy: true}, nil
+			}
 			// No group notifies a revoked peer, so it keeps the bytes until no record names it. An unverified slot may also be an unrecorded copy.
 			mayLackCopy := err != nil || h.table.IsRevoked(h.reactor.Self) && mayLackLabels &&
 				!reply.ListsNoCopy && (!reply.OmitsCaller || h.store.HasUnverifiedSlots())

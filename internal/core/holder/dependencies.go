@@ -30,6 +30,8 @@ type Store interface {
 	HasUnlabelledBytes() bool
 	// MayLackLabels reports whether the store has such space, and no proof that it has read every label that it wrote.
 	MayLackLabels() bool
+	// MayLackGroupLabels is MayLackLabels for one group. It is false if the store's durable index shows that it had no label of that group.
+	MayLackGroupLabels(group protocol.GroupID) bool
 	// HasUnverifiedSlots reports whether a slot is neither valid nor marked as free, or the labels differ from those of a clean stop.
 	HasUnverifiedSlots() bool
 	// HasZeroedLabels reports whether such a slot cannot be a free one of an earlier release, and the volunteer has not cleared it.

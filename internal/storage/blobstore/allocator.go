@@ -57,7 +57,7 @@ type reservation struct {
 	hasNewSlots  bool // Some pages of slots had no disk block, and therefore have no markers.
 }
 
-// getUsageLimit subtracts the ballast, the checksum file and an allowance for directory and extent-tree blocks from a quota.
+// getUsageLimit subtracts the ballast, the checksum and group files, and an allowance for directory and extent-tree blocks from a quota.
 func getUsageLimit(quotaBytes int64) int64 {
 	if quotaBytes == 0 {
 		return maxFileSize

@@ -88,6 +88,11 @@ type rotatingStore struct {
 	objectCount, byteCount int64
 }
 
+// getBenchmarkGroup gives each batch a group of which the store has no other, as in a large archive.
+func getBenchmarkGroup(transfer protocol.TransferID) protocol.GroupID {
+	return protocol.GroupID(transfer % protocol.MaxGroupCount)
+}
+
 // storeBatch stores between half of the workload's batch count and all of it.
 func (s *rotatingStore) storeBatch() error {
 	s.transfer++
@@ -97,7 +102,7 @@ func (s *rotatingStore) storeBatch() error {
 		labels[i].Transfer = s.transfer
 		binary.BigEndian.PutUint64(labels[i].Object[:], s.random.Uint64())
 	}
-	writer, err := s.CreateBatch(testGroup, s.transfer, labels)
+	writer, err := s.CreateBatch(getBenchmarkGroup(s.transfer), s.transfer, labels)
 	if err != nil {
 		return err
 	}
@@ -121,14 +126,14 @@ func (s *rotatingStore) wipeLabels(labels ...protocol.Label) error {
 	for _, label := range labels {
 		s.liveBytes -= label.Size
 	}
-	return s.Wipe(testGroup, getRefs(labels...))
+	return s.Wipe(getBenchmarkGroup(labels[0].Transfer), getRefs(labels...))
 }
 
 func (s *rotatingStore) sendBatch() error {
 	index := s.random.IntN(len(s.live))
 	labels := s.live[index]
 	s.live = slices.Delete(s.live, index, index+1)
-	reader := s.NewReader(testGroup, getRefs(labels...))
+	reader := s.NewReader(getBenchmarkGroup(labels[0].Transfer), getRefs(labels...))
 	defer reader.Close()
 	for i := range labels {
 		if err := reader.CopyObject(io.Discard, i); err != nil {

@@ -90,6 +90,7 @@ func (s *Store) loadCopies() ([]Batch, error) {
 		return nil, err
 	}
 	s.allocator.loadUnverifiedSlots(listing.marked)
+	s.groups.loadFile(s.allocator.directory, listing.valid)
 	return s.loadBatches(listing.valid), nil
 }
 

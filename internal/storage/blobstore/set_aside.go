@@ -125,6 +125,7 @@ func (s *Store) freeSetAsideSpace() {
 		if !s.checksum.isVerified.Swap(true) {
 			_ = s.saveChecksum(false) // The next batch or wipe repeats it.
 		}
+		defer s.pruneGroupIndex() // It needs the new usage.
 	}
 	a.publishUsage()
 }

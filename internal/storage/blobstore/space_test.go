@@ -138,7 +138,7 @@ func TestRandomOperationsKeepAccountingExact(t *testing.T) {
 		const metadataBytes = 3 * fsutil.PageSize
 		counted := store.GetUsage().DiskBytes
 		if len(stored) > 0 {
-			counted += fsutil.PageSize // The checksum file.
+			counted += 2 * fsutil.PageSize // The checksum file and the group file.
 		}
 		if measured := measureDiskUsage(t, store); measured < counted || measured > min(counted+metadataBytes, quotaBytes) {
 			t.Fatalf("disk usage is %d bytes, and the store counts %d", measured, counted)

@@ -3,7 +3,7 @@
 // A store is two files in one directory: fixed-size slots with each copy's label
 // and key, and the encrypted bytes. Freed space in both is reused in place.
 // A third file, the ballast, only occupies space for wipes on a full file system.
-// A fourth has a checksum that shows whether a start has read every label.
+// A fourth has a checksum that shows whether a start has read every label, and a fifth the groups that the labels belong to.
 // Four rules define what survives a crash:
 //
 //  1. A copy exists if and only if its slot is valid.
@@ -94,6 +94,7 @@ type Store struct {
 	labels, objects sharedFile
 	allocator       allocator
 	checksum        labelChecksum
+	groups          groupIndex
 	isReadOnly      bool
 
 	// wipeMutex keeps a slot from being freed and reused between a wipe's lookup and its write.
@@ -149,7 +150,9 @@ func (s *Store) IsReadOnly() bool { return s.isReadOnly }
 // Close releases the files. Operations in progress fail with an error that matches fs.ErrClosed.
 func (s *Store) Close() error {
 	checksumErr := s.saveChecksum(true) // A failure only leaves the next start without a valid checksum.
+	s.pruneGroupIndex()
 	err := s.closeFiles()
+	s.closeGroupIndex()
 	if checksumErr == nil && err == nil {
 		s.saveCloseRecord()
 	}

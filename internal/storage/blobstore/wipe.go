@@ -97,6 +97,7 @@ func (s *Store) wipeCopies(handles []copyHandle) error {
 		s.ReleaseUnlabelledSpace()
 	}
 	_ = s.saveChecksum(false) // A checksum that includes wiped copies hides no label.
+	s.pruneGroupIndex()
 	return nil
 }
 

@@ -66,9 +66,13 @@ func (s *Store) CreateBatch(group protocol.GroupID, transfer protocol.TransferID
 	if !s.registerBatch(batch) {
 		return nil, fmt.Errorf("transfer %d of group %d: %w", transfer, group, ErrBatchExists)
 	}
-	reserved, err := s.allocator.reserveSpace(len(labels), byteCount)
+	var reserved reservation
+	if err = s.indexGroup(group); err == nil {
+		reserved, err = s.allocator.reserveSpace(len(labels), byteCount)
+	}
 	if err != nil {
 		s.publishCopies(batch, nil)
+		s.pruneGroupIndex()
 		return nil, err
 	}
 	if reserved.hasNewSlots {
@@ -279,6 +283,9 @@ func (w *BatchWriter) closeBatch(copies []storedCopy) {
 		w.store.allocator.freeExtents(unusedSlots, unusedBytes)
 	}
 	w.store.publishCopies(w.batch, copies)
+	if len(copies) == 0 {
+		w.store.pruneGroupIndex()
+	}
 	w.releaseBuffer()
 	clear(w.keys)
 	w.verified, w.cipher, w.state = nil, chunkCipher{}, stateClosed
