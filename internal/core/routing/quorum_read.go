@@ -64,7 +64,8 @@ func (r *Router) ConfirmLocation(object protocol.ObjectID, timeout time.Duration
 			r.enqueueRead(queue, read)
 		}
 	})
-	if queue.unconnectedCount++; queue.unconnectedCount%leaderReadCount == 0 && !r.groups[group].lacksLeader {
+	queue.unconnectedCount++
+	if queue.unconnectedCount%leaderReadCount == 0 && !r.groups[group].lacksLeader {
 		r.ConnectMajority(group)
 	}
 }
@@ -76,7 +77,8 @@ func (r *Router) isLeaderQuicker(group protocol.GroupID) bool {
 }
 
 func (r *Router) enqueueRead(queue *quorumReadQueue, read *quorumRead) {
-	if queue.unstarted = append(queue.unstarted, read); len(queue.unstarted) == 1 {
+	queue.unstarted = append(queue.unstarted, read)
+	if len(queue.unstarted) == 1 {
 		r.reactor.Defer(func() { r.startReadRounds(queue) })
 	}
 }
@@ -177,7 +179,8 @@ func (d *readRound) askVoter(peer protocol.PeerID) {
 	d.asked, d.pendingCount = append(d.asked, peer), d.pendingCount+1
 	knownRoute := d.router.table.GetRoute(d.group).Position
 	d.router.readReplica(d.group, peer, d.objects, d.startedAt, func(report *protocol.ReplicaReport, isIsolated bool, err error) {
-		if d.pendingCount--; d.reads == nil {
+		d.pendingCount--
+		if d.reads == nil {
 			return
 		}
 		if err == nil {

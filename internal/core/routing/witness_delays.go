@@ -14,16 +14,20 @@ import (
 const (
 	// coldRoundTripCount is what a call costs on a new connection: TCP, TLS and the call.
 	coldRoundTripCount = 3
-	assumedRoundTrip   = 100 * time.Millisecond
+	// assumedRoundTrip ranks a witness that was never asked. It is typical between two homes on one continent.
+	assumedRoundTrip = 100 * time.Millisecond
 	// failedDelay ranks a witness whose last call failed behind all others.
 	failedDelay = time.Hour
 	// A nearer witness is worth a handshake after minDistantCount consecutive round trips above minImprovableDelay.
 	minDistantCount    = 3
 	minImprovableDelay = 20 * time.Millisecond
-	delayLifetime      = 10 * time.Minute
+	// delayLifetime bounds the measurements that a process keeps, and lets it notice a witness that has become nearer.
+	delayLifetime = 10 * time.Minute
 	// failureRetryInterval is the pause before a read also asks a failed witness, without depending on it.
 	failureRetryInterval = 5 * time.Second
 
+	// A read asks a further witness after at least minReadHedgeDelay, which covers the jitter of a near one, and after
+	// at most maxReadHedgeDelay, which leaves time for the answer before leaderFallbackDelay.
 	minReadHedgeDelay = 10 * time.Millisecond
 	maxReadHedgeDelay = 500 * time.Millisecond
 )
@@ -55,14 +59,16 @@ func (r *Router) beginMeasurement(peer protocol.PeerID) (finish func(hasFailed b
 	}
 	isConnected := r.reactor.IsConnected(peer)
 	return func(hasFailed bool) {
-		if delay.isAwaited, delay.hasFailed = false, hasFailed; hasFailed {
+		delay.isAwaited, delay.hasFailed = false, hasFailed
+		if hasFailed {
 			return
 		}
 		sample := r.reactor.GetNow() - startedAt
 		if !isConnected {
 			sample /= coldRoundTripCount
 		}
-		if delay.distantCount++; sample <= minImprovableDelay {
+		delay.distantCount++
+		if sample <= minImprovableDelay {
 			delay.distantCount = 0
 		}
 		switch {
