@@ -3,9 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"time"
 
+	"custody/internal/network/fanout"
 	"custody/internal/network/session"
 	"custody/internal/network/stream"
 	"custody/internal/network/transport"
@@ -15,23 +17,20 @@ import (
 // relayedBodyTimeout is the time without a byte after which a read resumes, if need be through the holder's other relay.
 const relayedBodyTimeout = 3 * time.Second
 
-// minSuspensionDuration is the delay of a timeout from which the process counts as having been suspended.
-const minSuspensionDuration = 2 * time.Second
-
 // callGroup sends a query to a group until it has an answer, timeout passes or ctx ends.
-// A timeout that has passed while the process was suspended tells nothing about the group, and starts again once.
-func callGroup[Reply protocol.Message](
-	ctx context.Context, c *Client, group GroupID, body protocol.Message, timeout time.Duration,
+// CodeNoMajority rests on prompt answers of other peers. Without those, the error matches fanout.ErrNotReached.
+func callGroup[Reply protocol.Message](ctx context.Context, c *Client, group GroupID, body protocol.Message, timeout time.Duration) (Reply, error) {
+	return callGroupInTurn[Reply](ctx, c, fanout.QueueNone, group, body, timeout)
+}
+
+// callGroupInTurn is callGroup for a query that first waits for its turn in queue.
+func callGroupInTurn[Reply protocol.Message](
+	ctx context.Context, c *Client, queue fanout.Queue, group GroupID, body protocol.Message, timeout time.Duration,
 ) (Reply, error) {
-	for isRepeated := false; ; isRepeated = true {
-		deadline := time.Now().Add(timeout)
-		attemptContext, cancel := context.WithDeadline(ctx, deadline)
-		reply, err := session.CallGroup[Reply](attemptContext, c.session, group, body)
-		cancel()
-		if isRepeated || GetCode(err) != CodeNoMajority || ctx.Err() != nil || time.Since(deadline) < minSuspensionDuration {
-			return reply, err
-		}
-	}
+	call := fanout.Call{Target: fmt.Sprint("group ", group), Queue: queue, ReplyTimeout: timeout, StallTimeout: timeout}
+	return session.RunPacedCall(ctx, c.session, call, func(ctx context.Context) (Reply, error) {
+		return session.CallGroup[Reply](ctx, c.session, group, body)
+	})
 }
 
 // checkPresence is operation.Client.CheckPresence for a goroutine.

@@ -3,15 +3,17 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"custody/internal/base/concurrency"
+	"custody/internal/network/fanout"
 	"custody/internal/network/session"
 	"custody/internal/protocol"
 )
@@ -19,7 +21,7 @@ import (
 const (
 	// maxCheckedCopyCount bounds the disk reads that one request causes on a holder.
 	maxCheckedCopyCount = 512
-	maxActiveCheckCount = 256
+	maxActiveCheckCount = 256 // Of one BulkReader.
 	maxRefetchCount     = 64
 	// maxCheckedHolderCount bounds the holders that are asked about a document that keeps moving.
 	maxCheckedHolderCount = 3
@@ -32,12 +34,12 @@ const (
 // are revoked or unreachable, so that each costs one timeout: use one for one pass over many records.
 // Concurrent checks share their requests to a holder. It is safe for concurrent use.
 type CopyChecker struct {
-	client   *Client
-	ctx      context.Context
-	capacity *semaphore.Weighted
+	client *Client
+	ctx    context.Context
 
 	mutex   sync.Mutex
 	holders map[PeerID]*checkedHolder // Only those whose revocation status is known.
+	linkErr error                     // See getLinkError.
 }
 
 type checkedHolder struct {
@@ -53,7 +55,7 @@ type copyCheck struct {
 
 // NewCopyChecker returns a CopyChecker whose requests are bound to ctx.
 func (c *Client) NewCopyChecker(ctx context.Context) *CopyChecker {
-	return &CopyChecker{client: c, ctx: ctx, capacity: semaphore.NewWeighted(maxActiveCheckCount), holders: map[PeerID]*checkedHolder{}}
+	return &CopyChecker{client: c, ctx: ctx, holders: map[PeerID]*checkedHolder{}}
 }
 
 // newRecordChecker returns a CopyChecker for a record that the leader has just sent. That reply also told
@@ -64,6 +66,21 @@ func (c *Client) newRecordChecker(ctx context.Context, record *Record) *CopyChec
 		checker.addHolder(record.Holder, c.IsPeerRetired(record.Holder))
 	}
 	return checker
+}
+
+// getLinkError returns the first failure that matched fanout.ErrNotReached. After one, CodeHolderUnreachable may be no finding about a holder.
+func (k *CopyChecker) getLinkError() error {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.linkErr
+}
+
+func (k *CopyChecker) recordLinkError(err error) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.linkErr == nil && errors.Is(err, fanout.ErrNotReached) {
+		k.linkErr = err
+	}
 }
 
 // CheckRecords completes the Damage of records from StatRecord or ListOptions.RecordsOnly. Damage stays CodeOK only
@@ -145,21 +162,24 @@ func (k *CopyChecker) addHolder(id PeerID, isRetired bool) {
 
 // findRetiredPeers asks the leader of a group that has just answered.
 func (k *CopyChecker) findRetiredPeers(group GroupID, peers []PeerID) ([]PeerID, error) {
-	connection := k.client.session
-	ctx, cancel := context.WithTimeout(k.ctx, k.client.options.Timeout)
-	defer cancel()
-	for {
-		reply, err := callResponsivePeer[*protocol.RetiredPeers](ctx, k.client, connection.GetLeader(group), ObjectID{}, &protocol.FindRetiredPeers{Peers: peers})
-		if err == nil {
-			return reply.Peers, nil
+	connection, timeout := k.client.session, k.client.options.Timeout
+	call := fanout.Call{Target: fmt.Sprint("the leader of group ", group), ReplyTimeout: timeout, StallTimeout: timeout}
+	retired, err := session.RunPacedCall(k.ctx, connection, call, func(ctx context.Context) ([]PeerID, error) {
+		for {
+			reply, err := callResponsivePeer[*protocol.RetiredPeers](ctx, k.client, connection.GetLeader(group), ObjectID{}, &protocol.FindRetiredPeers{Peers: peers})
+			if err == nil {
+				return reply.Peers, nil
+			}
+			if concurrency.SleepFor(ctx, checkRetryDelay) != nil {
+				return nil, err
+			}
+			if _, err := session.CallGroup[*protocol.RecordPage](ctx, connection, group, protocol.NewMajorityProbe()); err != nil {
+				return nil, err
+			}
 		}
-		if concurrency.SleepFor(ctx, checkRetryDelay) != nil {
-			return nil, err
-		}
-		if _, err := session.CallGroup[*protocol.RecordPage](ctx, connection, group, protocol.NewMajorityProbe()); err != nil {
-			return nil, err
-		}
-	}
+	})
+	k.recordLinkError(err)
+	return retired, err
 }
 
 func (k *CopyChecker) enqueueChecks(records []*Record, pending *sync.WaitGroup) {
@@ -233,18 +253,18 @@ func (k *CopyChecker) verifyCopies(holder PeerID, checks []copyCheck) (isReachab
 }
 
 func (k *CopyChecker) requestVerification(holder PeerID, request *protocol.VerifyCopies) (*protocol.AbsentCopies, error) {
-	if err := k.capacity.Acquire(k.ctx, 1); err != nil {
-		return nil, err
-	}
-	defer k.capacity.Release(1)
-	ctx, cancel := context.WithTimeout(k.ctx, k.client.options.Timeout)
-	defer cancel()
-	for {
-		absent, err := callResponsivePeer[*protocol.AbsentCopies](ctx, k.client, holder, request.Copies[0].Object, request)
-		if GetCode(err) != CodeOverloaded || concurrency.SleepFor(ctx, checkRetryDelay) != nil {
-			return absent, err
+	timeout := k.client.options.Timeout
+	call := fanout.Call{Target: fmt.Sprint("holder ", holder), Queue: fanout.QueuePeers, ReplyTimeout: timeout, StallTimeout: timeout}
+	absent, err := session.RunPacedCall(k.ctx, k.client.session, call, func(ctx context.Context) (*protocol.AbsentCopies, error) {
+		for {
+			absent, err := callResponsivePeer[*protocol.AbsentCopies](ctx, k.client, holder, request.Copies[0].Object, request)
+			if GetCode(err) != CodeOverloaded || concurrency.SleepFor(ctx, checkRetryDelay) != nil {
+				return absent, err
+			}
 		}
-	}
+	})
+	k.recordLinkError(err)
+	return absent, err
 }
 
 // confirmDamage clears the damage of copies that are no longer current, and returns the new records of those that were handed off.
@@ -264,13 +284,15 @@ func (k *CopyChecker) confirmDamage(records []*Record) map[*Record]*Record {
 				record.Damage = CodeHolderUnreachable
 				return nil
 			}
-			current, err := callGroup[*protocol.Record](k.ctx, k.client, record.Group, &protocol.GetRecord{Object: record.ObjectID}, k.client.options.Timeout)
+			query := &protocol.GetRecord{Object: record.ObjectID}
+			current, err := callGroupInTurn[*protocol.Record](k.ctx, k.client, fanout.QueueGroups, record.Group, query, k.client.options.Timeout)
+			k.recordLinkError(err)
 			switch {
 			case GetCode(err) == CodeNotFound:
 				record.Damage = CodeOK
 			case err != nil:
 				record.Damage = CodeHolderUnreachable
-				if GetCode(err) == CodeNoMajority {
+				if GetCode(err) == CodeNoMajority || errors.Is(err, fanout.ErrNotReached) {
 					failedGroups.Store(record.Group, nil)
 				}
 			case current.Label.Version != record.Version:
@@ -294,7 +316,8 @@ func callResponsivePeer[Reply protocol.Message](ctx context.Context, c *Client, 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pingTimer := time.AfterFunc(checkPingDelay, func() {
-		if c.checkPresence(ctx, peer, heldObject) != nil && !c.windows.isCongested() {
+		// On a congested link the ping would add load, and its failure would prove nothing.
+		if !c.isCongested() && c.checkPresence(ctx, peer, heldObject) != nil && !c.isCongested() {
 			cancel()
 		}
 	})
@@ -305,4 +328,9 @@ func callResponsivePeer[Reply protocol.Message](ctx context.Context, c *Client, 
 		return session.Call[Reply](ctx, c.session, peer, request)
 	}
 	return reply, err
+}
+
+// isCongested reports whether a reply may have waited behind the client's own downloads or requests recently.
+func (c *Client) isCongested() bool {
+	return c.windows.isCongested() || c.session.GetPacer().IsCongested(congestionPeriod)
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"custody/internal/access/sealing"
+	"custody/internal/network/fanout"
 	"custody/internal/protocol"
 )
 
@@ -41,9 +43,10 @@ type scan struct {
 	directories sync.Map     // The sealed names, as strings, of the directories that were yielded.
 	checker     *CopyChecker // Nil if no holder is asked.
 
-	mutex        sync.Mutex
-	failure      error // The first failure.
-	failureCount int
+	mutex          sync.Mutex
+	failure        error // The first failure that is a finding about its group, and otherwise the first.
+	unreachedCount int   // The part of failureCount that is no finding about a group: this machine did not reach it, or the scan ended.
+	failureCount   int
 }
 
 func (c *Client) newScan(options ListOptions, isShallow bool) *scan {
@@ -76,15 +79,19 @@ func (s *scan) iterateEntries(ctx context.Context, groups []GroupID) iter.Seq2[E
 		}
 		switch {
 		case s.failureCount > 0 && s.options.ContinueOnError:
-			yield(Entry{}, addFailureCount(s.failure, s.failureCount, len(groups)))
+			yield(Entry{}, s.describeFailures(len(groups)))
 		case s.failureCount > 0:
 			yield(Entry{}, s.failure)
 		}
 	}
 }
 
-func addFailureCount(first error, failureCount, groupCount int) error {
-	return classifyError(GetCode(first), first, "the listing is incomplete in %d of %d groups", failureCount, groupCount)
+func (s *scan) describeFailures(groupCount int) error {
+	summary := fmt.Sprintf("the listing is incomplete in %d of %d groups", s.failureCount, groupCount)
+	if s.unreachedCount > 0 && s.unreachedCount < s.failureCount {
+		summary += fmt.Sprintf(", of which %d were not reached and may be healthy", s.unreachedCount)
+	}
+	return classifyError(GetCode(s.failure), s.failure, "%s", summary)
 }
 
 func (s *scan) readGroups(ctx context.Context, groups []GroupID, cancel func()) {
@@ -108,15 +115,21 @@ func (s *scan) readGroups(ctx context.Context, groups []GroupID, cancel func()) 
 func (s *scan) recordFailure(err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.failureCount++; s.failure == nil {
+	isUnreached := GetCode(err) == CodeUnreachable || errors.Is(err, context.Canceled)
+	if s.failure == nil || !isUnreached && s.unreachedCount == s.failureCount {
 		s.failure = err
+	}
+	s.failureCount++
+	if isUnreached {
+		s.unreachedCount++
 	}
 }
 
 func (s *scan) readGroup(ctx context.Context, group GroupID) error {
 	if s.options.ContinueOnError {
 		// An unavailable group waits for its timeout here, where it holds no capacity that others need.
-		if _, err := callGroup[*protocol.RecordPage](ctx, s.client, group, protocol.NewMajorityProbe(), s.client.options.Timeout); err != nil {
+		_, err := callGroupInTurn[*protocol.RecordPage](ctx, s.client, fanout.QueueGroups, group, protocol.NewMajorityProbe(), s.client.options.Timeout)
+		if err != nil {
 			return err
 		}
 	}
@@ -169,6 +182,11 @@ func (s *scan) readPage(ctx context.Context, group GroupID, query protocol.ListR
 	}
 	if s.client.lifetime.Err() != nil {
 		return nil, errClosed
+	}
+	if isUnconfirmed := func(entry Entry) bool { return entry.Damage == CodeHolderUnreachable }; s.checker != nil && slices.ContainsFunc(entries, isUnconfirmed) {
+		if err := s.checker.getLinkError(); err != nil {
+			return nil, err
+		}
 	}
 	select {
 	case s.pages <- entries:

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io"
 
@@ -8,14 +9,15 @@ import (
 )
 
 // Stat returns the majority-confirmed record of a document, and asks the holder about its copy.
-// A document that cannot be read is no error: its record has a Damage. It is an error if ctx ends before the holder's state is known.
+// A document that cannot be read is no error: its record has a Damage. It is an error if ctx ends, or the link fails, before the holder's state is known.
 func (c *Client) Stat(ctx context.Context, name string) (Record, error) {
 	record, err := c.StatRecord(ctx, name)
 	if err != nil {
 		return record, err
 	}
-	c.newRecordChecker(ctx, &record).CheckRecords([]*Record{&record})
-	if err := c.checkActive(ctx); err != nil && record.Damage == CodeHolderUnreachable {
+	checker := c.newRecordChecker(ctx, &record)
+	checker.CheckRecords([]*Record{&record})
+	if err := cmp.Or(c.checkActive(ctx), checker.getLinkError()); err != nil && record.Damage == CodeHolderUnreachable {
 		return Record{}, wrapError("stat", name, err)
 	}
 	return record, nil

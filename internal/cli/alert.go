@@ -3,11 +3,13 @@ package cli
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"custody/internal/network/fanout"
 	"custody/internal/operator/admin"
 	"custody/internal/operator/roster"
 )
@@ -66,7 +68,12 @@ func runAlert(ctx context.Context, app *application, archive *admin.Admin, optio
 		return explainOrderError(err)
 	}
 	for _, peer := range result.UnreachablePeers {
-		app.printNotice("Peer %s did not confirm: it is unreachable, or cannot write to its disk. It gets the order when it next reaches any other peer.", peer)
+		if _, isUnreached := slices.BinarySearch(result.UnreachedPeers, peer); !isUnreached {
+			app.printNotice("Peer %s did not confirm: it is unreachable, or cannot write to its disk. It gets the order when it next reaches any other peer.", peer)
+		}
+	}
+	if count := len(result.UnreachedPeers); count > 0 {
+		app.printNotice("The command did not reach %s, because %v. The order also spreads by gossip.", formatPeerCount(count), fanout.ErrNotReached)
 	}
 	report := alertReport{PeerCount: len(result.Peers), IsCleared: options.isClearing, AlertResult: result}
 	if options.isWaiting {

@@ -15,6 +15,7 @@ import (
 	"custody/internal/core/directory"
 	"custody/internal/core/routing"
 	"custody/internal/network/eventloop"
+	"custody/internal/network/fanout"
 	"custody/internal/network/transport"
 	"custody/internal/protocol"
 )
@@ -38,7 +39,11 @@ type Session struct {
 	table     *directory.Table
 	router    *routing.Router
 	cache     *cache
+	pacer     *fanout.Pacer
 	closeOnce sync.Once
+
+	lifetime    context.Context // Ends with Close.
+	endLifetime context.CancelFunc
 
 	firstComparison chan error
 }
@@ -70,6 +75,8 @@ func Start(membership *profile.Membership, options Options) (*Session, error) {
 	}
 	options.Transport.MaxOutboundCount = cmp.Or(options.Transport.MaxOutboundCount, defaultMaxOutboundCount)
 	s := &Session{self: subject.Caller, identity: subject, archive: membership.GetArchive()}
+	s.pacer = fanout.NewPacer(linkProber{s})
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.table = directory.NewTable(s.archive)
 	isAdministrator := s.self.Role == protocol.RoleAdministrator
 	s.cache = openCache(options.CacheDirectory, subject.GetArchiveFingerprint(), s.table, isAdministrator)
@@ -119,6 +126,7 @@ func (s *Session) awaitFirstComparison(ctx context.Context) (err error) {
 // Close fails the pending calls and closes every connection.
 func (s *Session) Close() {
 	s.closeOnce.Do(func() {
+		s.endLifetime()
 		s.host.Close()
 		s.cache.flushChanges()
 	})

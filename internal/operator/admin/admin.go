@@ -20,13 +20,18 @@ const (
 	// maxConnectionCount lets an audit of 12,000 peers make one handshake with each.
 	maxConnectionCount = 16384
 
+	// stallTimeoutFactor times the reply timeout is the time without an answer from any peer after which a command gives up.
+	// It outlasts the retransmission backoff that follows a stall of two reply timeouts.
+	stallTimeoutFactor = 5
+
 	minPollInterval = 100 * time.Millisecond
 	maxPollInterval = time.Second
 )
 
 // Options configures an Admin. The zero value selects the defaults.
 type Options struct {
-	// ReplyTimeout is the time without a reply after which a peer counts as unreachable, and a group as having no majority.
+	// ReplyTimeout is the time without a reply after which a peer counts as unreachable, and a group as having no majority,
+	// provided that other peers have answered promptly meanwhile. Without that evidence the error matches fanout.ErrNotReached.
 	ReplyTimeout time.Duration
 	// CacheDirectory is passed to the session.
 	CacheDirectory string
@@ -42,6 +47,7 @@ type Admin struct {
 	session      *session.Session
 	keys         *sealing.Keys
 	replyTimeout time.Duration
+	stallTimeout time.Duration
 	register     Register
 	// The retriers are nil, except in the copy of the Admin that an audit uses.
 	peerRetrier  *retrier[protocol.PeerID]
@@ -61,9 +67,10 @@ func Open(ctx context.Context, operator *profile.Profile, options Options) (*Adm
 	if err != nil {
 		return nil, err
 	}
+	replyTimeout := cmp.Or(options.ReplyTimeout, DefaultReplyTimeout)
 	return &Admin{
 		profile: operator, session: opened, keys: keys, register: options.Register,
-		replyTimeout: cmp.Or(options.ReplyTimeout, DefaultReplyTimeout),
+		replyTimeout: replyTimeout, stallTimeout: stallTimeoutFactor * replyTimeout,
 	}, nil
 }
 
@@ -86,13 +93,6 @@ func (a *Admin) measureRefresh(ctx context.Context) (absentPeerTimeout time.Dura
 	startedAt := time.Now()
 	err = a.RefreshDirectory(ctx)
 	return min(max(durationFactor*time.Since(startedAt), minTimeout), maxTimeout), err
-}
-
-// copyWithTimeoutFactor returns an Admin on the same session whose reply timeout is factor times as long.
-func (a *Admin) copyWithTimeoutFactor(factor int) *Admin {
-	extended := new(*a)
-	extended.replyTimeout *= time.Duration(factor)
-	return extended
 }
 
 // checkAdministrator fails early for an operation in which each peer's denial would otherwise look like a timeout.

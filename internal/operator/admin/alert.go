@@ -2,11 +2,13 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"slices"
 
 	"custody/internal/base/concurrency"
 	"custody/internal/core/directory"
+	"custody/internal/network/fanout"
 	"custody/internal/protocol"
 )
 
@@ -21,6 +23,8 @@ type AlertResult struct {
 	Peers []protocol.PeerID `json:"peers"` // Those in scope that are not retired.
 	// UnreachablePeers did not confirm that the order is on their disk. They get it by gossip once they reach any other peer.
 	UnreachablePeers []protocol.PeerID `json:"unreachable_peers"`
+	// UnreachedPeers are those of UnreachablePeers whose silence may be due to this machine's link or processor.
+	UnreachedPeers []protocol.PeerID `json:"unreached_peers,omitempty"`
 	// MayLackExpiredHolders means that some peers have expired, and that a group could not tell which of them hold objects in the domain.
 	MayLackExpiredHolders bool `json:"-"`
 }
@@ -74,6 +78,7 @@ func (a *Admin) ClearAlert(ctx context.Context, scope AlertScope) (AlertResult, 
 		delivered, err := a.deliverAlertOrder(ctx, order)
 		result.Peers = sortIDs(append(result.Peers, delivered.Peers...))
 		result.UnreachablePeers = sortIDs(append(result.UnreachablePeers, delivered.UnreachablePeers...))
+		result.UnreachedPeers = sortIDs(append(result.UnreachedPeers, delivered.UnreachedPeers...))
 		if err != nil {
 			return result, err
 		}
@@ -90,19 +95,23 @@ func (a *Admin) deliverAlertOrder(ctx context.Context, order protocol.Order) (Al
 	if err != nil {
 		return result, err
 	}
-	var unreachable concurrentSet[protocol.PeerID]
+	var unreachable, unreached concurrentSet[protocol.PeerID]
 	err = concurrency.RunTasks(ctx,
 		func(context.Context) error { return a.spreadOrder(ctx, order, signed) },
 		func(context.Context) error {
 			// A failure to reach other peers must not cancel these pushes, so they use the outer context.
 			return concurrency.VisitItems(ctx, result.Peers, peerConcurrency, func(ctx context.Context, _ int, peer protocol.PeerID) error {
-				if a.pushOrder(ctx, peer, signed) != nil {
+				_, err := callPeer[*protocol.Done](ctx, a, peer, newOrderPush(signed))
+				if err != nil {
 					unreachable.addElement(peer)
+				}
+				if errors.Is(err, fanout.ErrNotReached) {
+					unreached.addElement(peer)
 				}
 				return nil
 			})
 		})
-	result.UnreachablePeers = unreachable.listSorted()
+	result.UnreachablePeers, result.UnreachedPeers = unreachable.listSorted(), unreached.listSorted()
 	return result, err
 }
 

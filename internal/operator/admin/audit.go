@@ -9,6 +9,7 @@ import (
 
 	"custody/internal/access/sealing"
 	"custody/internal/base/concurrency"
+	"custody/internal/network/fanout"
 	"custody/internal/network/session"
 	"custody/internal/protocol"
 )
@@ -73,13 +74,14 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 	// Of the present peers only the shard's are probed, because N shards that each dial every peer overload the archive.
 	if err := concurrency.RunTasks(ctx,
 		func(ctx context.Context) error {
-			return peerRetrier.probeTargets(ctx, probedPeers, a.replyTimeout, peerRetrier.beginOutage)
+			return peerRetrier.probeTargets(ctx, a.session, probedPeers, a.newPeerCall, peerRetrier.beginOutage)
 		},
 		func(ctx context.Context) error {
-			return peerRetrier.probeTargets(ctx, absentPeers, absentPeerTimeout, peerRetrier.markDown)
+			newCall := func(peer protocol.PeerID) fanout.Call { return a.newAbsentPeerCall(peer, absentPeerTimeout) }
+			return peerRetrier.probeTargets(ctx, a.session, absentPeers, newCall, peerRetrier.markDown)
 		},
 		func(ctx context.Context) error {
-			return groupRetrier.probeTargets(ctx, groups, a.replyTimeout, groupRetrier.beginOutage)
+			return groupRetrier.probeTargets(ctx, a.session, groups, a.newGroupCall, groupRetrier.beginOutage)
 		}); err != nil {
 		return nil, err
 	}
@@ -120,9 +122,10 @@ type audit struct {
 
 // copyWithRetriers returns an Admin whose calls outlast transient failures. Its pings end with lifetime.
 func (a *Admin) copyWithRetriers(lifetime context.Context) *Admin {
-	retrying := a.copyWithTimeoutFactor(auditTimeoutFactor)
+	retrying := new(*a)
+	retrying.replyTimeout *= auditTimeoutFactor
 	retrying.peerRetrier = newRetrier(lifetime, retryPolicy[protocol.PeerID]{
-		period: retrying.replyTimeout, maxPingCount: limitToCores(peerConcurrency),
+		period: retrying.replyTimeout, maxPingCount: peerConcurrency,
 		isTransient: func(err error) bool { return err != nil && !isReadError(err) },
 		sendPing: func(ctx context.Context, peer protocol.PeerID) error {
 			_, err := session.Call[*protocol.Done](ctx, a.session, peer, &protocol.Ping{})
@@ -130,7 +133,7 @@ func (a *Admin) copyWithRetriers(lifetime context.Context) *Admin {
 		},
 	})
 	retrying.groupRetrier = newRetrier(lifetime, retryPolicy[protocol.GroupID]{
-		period: retrying.replyTimeout, maxPingCount: limitToCores(groupConcurrency),
+		period: retrying.replyTimeout, maxPingCount: groupConcurrency,
 		isTransient: func(err error) bool { return protocol.GetCode(err) == protocol.CodeNoMajority },
 		sendPing: func(ctx context.Context, group protocol.GroupID) error {
 			_, err := session.CallGroup[*protocol.RecordPage](ctx, a.session, group, protocol.NewMajorityProbe())

@@ -2,10 +2,12 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"custody/internal/base/concurrency"
+	"custody/internal/network/fanout"
 	"custody/internal/protocol"
 )
 
@@ -51,7 +53,7 @@ func (a *Admin) followGroup(ctx context.Context, group protocol.GroupID, handle 
 	gap, answeredAt, hasMissedStart, isInOutage := []Event{{Group: group, IsGap: true}}, time.Time{}, false, false
 	for {
 		page, err := callGroup[*protocol.EventPage](ctx, a, group, &protocol.GetEvents{After: after})
-		if isEnding := ctx.Err() != nil; err != nil && (isEnding || protocol.GetCode(err) == protocol.CodeNoMajority) {
+		if isEnding := ctx.Err() != nil; err != nil && (isEnding || errors.Is(err, fanout.ErrNotReached) || protocol.GetCode(err) == protocol.CodeNoMajority) {
 			// The group may never answer again, so the gap cannot wait for its next page.
 			if !isInOutage && (!isEnding || time.Since(answeredAt) > maxEventDelay) {
 				if err := handle(gap); err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"custody/internal/base/concurrency"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
@@ -23,13 +24,12 @@ func (a *Admin) ListTransfers(ctx context.Context) (transfers []Transfer, groups
 
 // groupSweep accumulates one GroupStatus per group.
 type groupSweep struct {
-	mutex        sync.Mutex
-	totals       Status
-	groups       []Group
-	loads        map[protocol.PeerID]holderLoad
-	transfers    []Transfer
-	leaderTimes  []protocol.Timestamp
-	wasCongested bool
+	mutex       sync.Mutex
+	totals      Status
+	groups      []Group
+	loads       map[protocol.PeerID]holderLoad
+	transfers   []Transfer
+	leaderTimes []protocol.Timestamp
 }
 
 func (a *Admin) sweepGroups(ctx context.Context, query protocol.GetGroupStatus) (*groupSweep, error) {
@@ -38,34 +38,16 @@ func (a *Admin) sweepGroups(ctx context.Context, query protocol.GetGroupStatus) 
 		totals: Status{GroupCount: len(ids)},
 		groups: make([]Group, len(ids)), loads: map[protocol.PeerID]holderLoad{},
 	}
-	var err error
-	sweep.wasCongested, err = callTargets(ctx, ids, limitToCores(groupConcurrency), a.replyTimeout, func(ctx context.Context, id protocol.GroupID) (bool, error) {
+	err := concurrency.VisitItems(ctx, ids, groupConcurrency, func(ctx context.Context, _ int, id protocol.GroupID) error {
 		group, status, err := a.GetGroupStatus(ctx, id, query)
-		if err == nil {
-			sweep.addGroup(group, status)
-		} else if protocol.GetCode(err) == protocol.CodeNoMajority {
-			sweep.groups[id] = group
-			return false, nil
+		if err != nil && protocol.GetCode(err) != protocol.CodeNoMajority {
+			return err
 		}
-		return err == nil, err
-	}, func() { a.drainConnections(ctx, sweep.listLeaders()) })
-	for _, group := range sweep.groups {
-		if err == nil && !group.HasMajority {
-			sweep.addGroup(group, nil)
-		}
-	}
+		sweep.addGroup(group, status)
+		return nil
+	})
 	slices.SortFunc(sweep.transfers, func(left, right Transfer) int { return left.PreparedAt.Compare(right.PreparedAt) })
 	return sweep, err
-}
-
-// listLeaders returns the leader of each group that has answered.
-func (s *groupSweep) listLeaders() (ids []protocol.PeerID) {
-	for _, group := range s.groups {
-		if group.HasMajority {
-			ids = append(ids, *group.Leader)
-		}
-	}
-	return ids
 }
 
 // addGroup includes one group. status is nil if the group has no majority.

@@ -92,24 +92,22 @@ func (a *Admin) collectConfirmations(ctx context.Context, candidates []Peer, sig
 	return confirmedCount
 }
 
-// awaitConfirmation is pushOrder with the extended timeout. It repeats a push that failed
+// awaitConfirmation pushes an order with the extended timeout. It does not wait for the pacer, because a wave is small and urgent. It repeats a push that failed
 // after more than a reply timeout, because the handshake with a stalled peer expires before the extended one.
 func (a *Admin) awaitConfirmation(ctx context.Context, peer protocol.PeerID, signed protocol.SignedOrder) error {
-	pusher := a.copyWithTimeoutFactor(orderTimeoutFactor)
-	ctx, cancel := context.WithTimeout(ctx, pusher.replyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, orderTimeoutFactor*a.replyTimeout)
 	defer cancel()
 	for {
 		startedAt := time.Now()
-		err := pusher.pushOrder(ctx, peer, signed)
+		_, err := attemptPeerCall[*protocol.Done](ctx, a, peer, newOrderPush(signed))
 		if err == nil || time.Since(startedAt) < a.replyTimeout || concurrency.SleepFor(ctx, orderRetryDelay) != nil {
 			return err
 		}
 	}
 }
 
-func (a *Admin) pushOrder(ctx context.Context, peer protocol.PeerID, signed protocol.SignedOrder) error {
-	_, err := callPeer[*protocol.Done](ctx, a, peer, &protocol.DirectoryEntries{Orders: []protocol.SignedOrder{signed}})
-	return err
+func newOrderPush(signed protocol.SignedOrder) protocol.Message {
+	return &protocol.DirectoryEntries{Orders: []protocol.SignedOrder{signed}}
 }
 
 // listShuffledPeers returns the peers that are not retired in random order, with the evacuating and then the absent ones last.

@@ -9,6 +9,8 @@ import (
 
 	"custody/internal/base/concurrency"
 	"custody/internal/core/reactor"
+	"custody/internal/network/fanout"
+	"custody/internal/network/session"
 )
 
 const (
@@ -73,15 +75,18 @@ func (r *retrier[ID]) runRequest(ctx context.Context, target ID, send func() err
 	}
 }
 
-// probeTargets pings each target once within timeout, so that the outages of all unresponsive ones overlap.
-func (r *retrier[ID]) probeTargets(ctx context.Context, targets []ID, timeout time.Duration, onFailure func(ID, error)) error {
+// probeTargets pings each target, so that the outages of all unresponsive ones overlap. It fails if this machine cannot tell which those are.
+func (r *retrier[ID]) probeTargets(
+	ctx context.Context, connection *session.Session, targets []ID, newCall func(ID) fanout.Call, onFailure func(ID, error),
+) error {
 	return concurrency.VisitItems(ctx, targets, r.maxPingCount, func(ctx context.Context, _ int, target ID) error {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		if err := r.sendPing(ctx, target); r.isTransient(err) {
+		_, err := session.RunPacedCall(ctx, connection, newCall(target), func(ctx context.Context) (struct{}, error) {
+			return struct{}{}, r.sendPing(ctx, target)
+		})
+		if selectLocalFailure(err) == nil && r.isTransient(err) {
 			onFailure(target, err)
 		}
-		return nil
+		return selectLocalFailure(err)
 	})
 }
 

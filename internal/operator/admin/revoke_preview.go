@@ -45,7 +45,7 @@ func (a *Admin) PreviewRevocations(ctx context.Context, ids []protocol.PeerID, d
 	}
 	var mutex sync.Mutex
 	heldByPeer, incompleteGroups := map[protocol.PeerID]heldCopies{}, []protocol.GroupID{}
-	err = concurrency.VisitItems(ctx, a.GetArchive().ListGroupIDs(), limitToCores(groupConcurrency), func(ctx context.Context, _ int, group protocol.GroupID) error {
+	err = concurrency.VisitItems(ctx, a.GetArchive().ListGroupIDs(), groupConcurrency, func(ctx context.Context, _ int, group protocol.GroupID) error {
 		heldInGroup, isComplete, err := a.findHeldCopies(ctx, group, ids, detail)
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -3,38 +3,34 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"time"
 
 	"custody/internal/access/identity"
 	"custody/internal/base/concurrency"
 	"custody/internal/core/directory"
+	"custody/internal/network/fanout"
+	"custody/internal/network/session"
 	"custody/internal/protocol"
 )
 
 const (
-	// peerConcurrency bounds the calls, and so the dials, in progress during a sweep over peers.
-	// It exceeds 5% of 12,000, so that unresponsive peers cost one timeout in all.
-	peerConcurrency = 1024
-	// groupConcurrency bounds the calls in progress during a sweep over groups.
-	groupConcurrency = 512
-	// pollConcurrencyPerCore keeps a sweep's own handshakes from queueing for longer than the reply timeout.
-	pollConcurrencyPerCore = 256
+	// peerConcurrency and groupConcurrency bound the goroutines of a sweep. The pacer of the session decides how many of them have a call in flight.
+	peerConcurrency  = 1024
+	groupConcurrency = 1024
 )
 
 // NoPollLimit is the poll period in which GetStatus asks every peer.
 const NoPollLimit time.Duration = math.MaxInt64
 
-// limitToCores lowers the concurrency of a sweep on a machine with few cores.
-func limitToCores(callCount int) int {
-	return min(callCount, pollConcurrencyPerCore*runtime.GOMAXPROCS(0))
-}
+var errPollPeriodEnded = errors.New("the poll period ended before the turn of the peer")
 
 // SurveyArchive asks every group and every peer once. Its memory grows with the number of peers, groups and
 // pending transfers, not objects. Groups and peers that do not reply are part of the result, not an error.
+// If this machine cannot tell whether they would reply, the error matches fanout.ErrNotReached.
 func (a *Admin) SurveyArchive(ctx context.Context) (*Survey, error) {
 	return a.runSurvey(ctx, NoPollLimit)
 }
@@ -69,9 +65,6 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 			peers, err = a.pollPeers(ctx, a.ListKnownPeers(), pollPeriod, absentPeerTimeout)
 			return err
 		})
-	if err == nil && groups.wasCongested {
-		peers, err = a.pollPeers(ctx, peers, pollPeriod, absentPeerTimeout)
-	}
 	if err == nil {
 		err = a.repeatOutdatedPolls(ctx, peers, absentPeerTimeout)
 	}
@@ -221,28 +214,35 @@ func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
 // pollPeers adds to each peer that is not retired what it says about itself. It asks
 // them in random order, and marks those whose turn comes after pollPeriod as unpolled.
 func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentPeerTimeout time.Duration) ([]Peer, error) {
-	startedAt, limit := time.Now(), limitToCores(peerConcurrency)
+	startedAt := time.Now()
 	var indexes []int
 	for _, index := range rand.Perm(len(peers)) {
 		if peer := &peers[index]; peer.State.IsRetired() || peer.Address == "" {
 			peer.Reason = protocol.RefusalReason(peer.State)
-		} else if !peer.IsReachable && !peer.isUnpolled {
+		} else {
 			indexes = append(indexes, index)
 		}
 	}
-	_, err := callTargets(ctx, indexes, limit, a.replyTimeout, func(ctx context.Context, index int) (bool, error) {
+	err := concurrency.VisitItems(ctx, indexes, peerConcurrency, func(ctx context.Context, _, index int) error {
 		peer := peers[index]
-		if time.Since(startedAt) >= pollPeriod {
-			peers[index].isUnpolled = peer.Reason == protocol.RefusalNone // A failed poll sets a reason.
-			peers[index].Reason = cmp.Or(peer.Reason, a.getPeerRecord(peer.ID).Fault)
-			return false, nil
-		}
+		call := a.newPeerCall(peer.ID)
 		if !peer.AbsentSince.IsZero() {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, absentPeerTimeout)
-			defer cancel()
+			call = a.newAbsentPeerCall(peer.ID, absentPeerTimeout)
 		}
-		if status, err := a.GetPeerStatus(ctx, peer.ID, protocol.GetPeerStatus{}); err == nil {
+		wasAsked := false
+		status, err := session.RunPacedCall(ctx, a.session, call, func(ctx context.Context) (*protocol.PeerStatus, error) {
+			if !wasAsked && time.Since(startedAt) >= pollPeriod {
+				return nil, errPollPeriodEnded
+			}
+			wasAsked = true
+			return attemptPeerCall[*protocol.PeerStatus](ctx, a, peer.ID, &protocol.GetPeerStatus{})
+		})
+		switch {
+		case errors.Is(err, fanout.ErrNotReached):
+			return err
+		case errors.Is(err, errPollPeriodEnded):
+			peer.isUnpolled, peer.Reason = true, a.getPeerRecord(peer.ID).Fault
+		case err == nil:
 			peer = readTable(a, func(table *directory.Table) Peer { return describePeer(table, status.Record) })
 			peer.reportBasis.alertClearCount = peers[index].reportBasis.alertClearCount
 			// A peer that has not received its order is empty only until the next transfer.
@@ -258,7 +258,7 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentP
 			if peer.HasReportedDanger && status.StateSince != 0 {
 				peer.DangerSince = status.StateSince.GetTime()
 			}
-		} else {
+		default:
 			peer.hasExpiredCertificate = identity.IsExpiryError(err, peer.ID)
 			if peer.State == StateActive {
 				peer.State = StateUnreachable
@@ -266,8 +266,8 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentP
 			peer.Reason = protocol.RefusalReason(peer.State)
 		}
 		peers[index] = peer
-		return peer.IsReachable, nil
-	}, func() {}) // No reply is queued on the connection of a peer that has answered.
+		return nil
+	})
 	return peers, err
 }
 

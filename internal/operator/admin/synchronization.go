@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"custody/internal/base/concurrency"
+	"custody/internal/network/session"
 	"custody/internal/protocol"
 )
 
@@ -27,10 +28,14 @@ func (a *Admin) synchronizeWithSample(ctx context.Context) error {
 func (a *Admin) synchronizeWithPeers(ctx context.Context, ids []protocol.PeerID) []protocol.PeerID {
 	var responsive concurrentSet[protocol.PeerID]
 	// The only error is that of ctx, and the result shows its effect.
-	_ = concurrency.VisitItems(ctx, ids, limitToCores(peerConcurrency), func(ctx context.Context, _ int, id protocol.PeerID) error {
-		ctx, cancel := context.WithTimeout(ctx, a.replyTimeout)
-		defer cancel()
-		if a.getPeerRecord(id).Address != "" && a.session.Synchronize(ctx, id) == nil {
+	_ = concurrency.VisitItems(ctx, ids, peerConcurrency, func(ctx context.Context, _ int, id protocol.PeerID) error {
+		if a.getPeerRecord(id).Address == "" {
+			return nil
+		}
+		_, err := session.RunPacedCall(ctx, a.session, a.newPeerCall(id), func(ctx context.Context) (struct{}, error) {
+			return struct{}{}, a.session.Synchronize(ctx, id)
+		})
+		if err == nil {
 			responsive.addElement(id)
 		}
 		return nil
