@@ -111,3 +111,11 @@ func ReplaceContents(t testing.TB, path string, contents []byte) {
 	testassert.RequireNoError(t, os.WriteFile(path, contents, 0o600))
 	testassert.RequireNoError(t, os.Chtimes(path, modifiedAt, modifiedAt))
 }
+
+// MountExfat mounts a file system without sockets, links and modes on a sparse image of size bytes. Its files lack the permissions of umask.
+func MountExfat(t testing.TB, size int64, umask os.FileMode) *Disk {
+	image := filepath.Join(t.TempDir(), "image")
+	runOrSkip(t, "truncate", "-s", fmt.Sprint(size), image)
+	runOrSkip(t, "mkfs.exfat", image)
+	return mountDisk(t, "-t", "exfat-fuse", "-o", fmt.Sprintf("loop,umask=%o", umask), image)
+}

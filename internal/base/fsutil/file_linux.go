@@ -19,13 +19,17 @@ func CheckNotDeleted(file *os.File) error {
 	return callWithDescriptor(file, "check the link count of", func(descriptor int) error {
 		// Unlike fstat, this does not query timestamps, after which every write would dirty the inode.
 		var status unix.Statx_t
-		if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_NLINK, &status); err != nil {
-			return err
+		err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_NLINK, &status)
+		isDeleted := status.Nlink == 0
+		if err != nil { // Linux before 4.11 and some sandboxes lack statx.
+			var fullStatus unix.Stat_t
+			err = unix.Fstat(descriptor, &fullStatus)
+			isDeleted = fullStatus.Nlink == 0
 		}
-		if status.Nlink == 0 {
+		if err == nil && isDeleted {
 			return unix.ENOENT
 		}
-		return nil
+		return err
 	})
 }
 
@@ -52,10 +56,15 @@ func IsHole(file *os.File, offset, length int64) bool {
 }
 
 // dropCachedRange evicts the clean pages within a range of file from the page cache. A length of 0 means up to its end.
+// It does nothing on a kernel without that system call, like the other platforms.
 func dropCachedRange(file *os.File, offset, length int64) error {
-	return callWithDescriptor(file, "fadvise", func(descriptor int) error {
+	err := callWithDescriptor(file, "fadvise", func(descriptor int) error {
 		return unix.Fadvise(descriptor, offset, length, unix.FADV_DONTNEED)
 	})
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
 }
 
 // DisableCopyOnWrite makes btrfs overwrite the blocks of file in place, which needs no free space and leaves
@@ -85,17 +94,34 @@ func getBlockSize(statistics *unix.Statfs_t) int64 {
 // nothing. Offsets and lengths must then be multiples of alignment, and
 // buffers must come from NewAlignedBuffer.
 func EnableDirectIO(file *os.File, alignment int) (isEnabled bool) {
-	err := callWithDescriptor(file, "enable direct I/O on", func(descriptor int) error {
-		var status unix.Statx_t
-		isReported := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status) == nil &&
-			status.Mask&unix.STATX_DIOALIGN != 0 && status.Dio_offset_align != 0
-		if !isReported || int(max(status.Dio_offset_align, status.Dio_mem_align)) > alignment {
-			return errors.ErrUnsupported
-		}
+	required, isReported := getDirectAlignment(file)
+	return isReported && required != 0 && required <= alignment && setDirectFlag(file)
+}
+
+// enableDirectReads is EnableDirectIO for reads of whole pages, and also tries a file system that reports no alignment, such as
+// btrfs or any before Linux 6.1. Those accept whole pages, but may still answer from the page cache, so isGuaranteed is false.
+func enableDirectReads(file *os.File) (isEnabled, isGuaranteed bool) {
+	if _, isReported := getDirectAlignment(file); !isReported {
+		return setDirectFlag(file), false
+	}
+	isEnabled = EnableDirectIO(file, PageSize)
+	return isEnabled, isEnabled
+}
+
+// getDirectAlignment returns 0 if the file system reports that file supports no direct I/O.
+func getDirectAlignment(file *os.File) (alignment int, isReported bool) {
+	var status unix.Statx_t
+	err := callWithDescriptor(file, "statx", func(descriptor int) error {
+		return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
+	})
+	return int(max(status.Dio_offset_align, status.Dio_mem_align)), err == nil && status.Mask&unix.STATX_DIOALIGN != 0
+}
+
+func setDirectFlag(file *os.File) (isSet bool) {
+	return callWithDescriptor(file, "enable direct I/O on", func(descriptor int) error {
 		_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT)
 		return err
-	})
-	return err == nil
+	}) == nil
 }
 
 // callWithDescriptor runs a system call while file cannot be closed, and repeats it after EINTR.

@@ -34,5 +34,8 @@ func DisableCopyOnWrite(*os.File) {}
 // EnableDirectIO does nothing on this platform.
 func EnableDirectIO(*os.File, int) (isEnabled bool) { return false }
 
+// enableDirectReads does nothing on this platform.
+func enableDirectReads(*os.File) (isEnabled, isGuaranteed bool) { return false, false }
+
 // RenameWithoutReplacing is supported only on Linux.
 func RenameWithoutReplacing(*os.File, string, string) error { return errors.ErrUnsupported }

@@ -15,6 +15,8 @@ func DropCache(file *os.File) error { return dropCachedRange(file, 0, 0) }
 type DeviceReader struct {
 	file     *os.File
 	isDirect bool
+	// skipsCache is false if a read must evict its range first. That alone would miss a large folio that extends beyond the range.
+	skipsCache bool
 }
 
 // OpenDeviceReader opens an existing file.
@@ -23,14 +25,18 @@ func OpenDeviceReader(path string) (*DeviceReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &DeviceReader{file: file, isDirect: EnableDirectIO(file, PageSize)}, nil
+	reader := &DeviceReader{file: file}
+	reader.isDirect, reader.skipsCache = enableDirectReads(file)
+	return reader, nil
 }
 
 // ReadAt implements io.ReaderAt. It copies the bytes unless buffer and offset are aligned to PageSize.
 func (r *DeviceReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	start, end := AlignDown(offset, PageSize), AlignUp(offset+int64(len(buffer)), PageSize)
+	if !r.skipsCache {
+		_ = dropCachedRange(r.file, start, max(end-start, 1)) // After a failure the cache may answer.
+	}
 	if !r.isDirect {
-		_ = dropCachedRange(r.file, start, max(end-start, 1)) // After a failure the cache answers.
 		return r.file.ReadAt(buffer, offset)
 	}
 	if end-start == int64(len(buffer)) && uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))%PageSize == 0 {

@@ -14,7 +14,7 @@ var ErrNotRunning = errors.New("the peer is not running")
 
 // GetReport asks the peer that runs on a data directory.
 func GetReport(ctx context.Context, directory string, request Request) (*Report, error) {
-	conn, err := useSocketPath(directory, func(path string) (net.Conn, error) {
+	conn, err := useSocketPath(findSocketDirectory(directory), func(path string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "unix", path)
 		if err != nil && ctx.Err() == nil && !errors.Is(err, os.ErrPermission) && !os.IsTimeout(err) {
 			return nil, ErrNotRunning

@@ -1,7 +1,8 @@
 // Package control is the local channel between a running peer and the volunteer's commands.
 //
-// It is a Unix domain socket in the data directory, which Windows 10 also supports. Access to
-// the directory is the only authorization. A connection carries one JSON request and one JSON response.
+// It is a Unix domain socket in the data directory, which Windows 10 also supports, or in a private directory
+// if the file system has no sockets. Access to the directory is the only authorization.
+// A connection carries one JSON request and one JSON response.
 package control
 
 import (

@@ -11,6 +11,9 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"custody/internal/base/fsutil"
+	"custody/internal/storage/datadir"
 )
 
 const (
@@ -32,6 +35,8 @@ type Server struct {
 	listener *net.UnixListener // nil until EnsureSocket succeeds.
 	socket   fs.FileInfo
 	isClosed bool
+	// redirectedDirectory is empty unless the socket is outside the data directory. socket then describes the file that points to it.
+	redirectedDirectory string
 }
 
 // NewServer returns the server of a data directory, whose lock the caller holds. It has no socket until EnsureSocket.
@@ -49,9 +54,14 @@ func (s *Server) EnsureSocket() error {
 	if err := os.Remove(s.getPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	listener, err := useSocketPath(s.directory, func(path string) (*net.UnixListener, error) {
-		return net.ListenUnix("unix", &net.UnixAddr{Name: path, Net: "unix"})
-	})
+	s.redirectedDirectory = ""
+	listener, err := useSocketPath(s.directory, listenAt)
+	if err != nil {
+		// Where the cause is a full or read-only disk, this fails too, and the first error names that.
+		if redirected, redirectErr := s.listenElsewhere(); redirectErr == nil {
+			listener, err = redirected, nil
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("create the control socket in %s: %w", s.directory, err)
 	}
@@ -65,10 +75,41 @@ func (s *Server) EnsureSocket() error {
 	return nil
 }
 
+func listenAt(path string) (*net.UnixListener, error) {
+	return net.ListenUnix("unix", &net.UnixAddr{Name: path, Net: "unix"})
+}
+
+// listenElsewhere serves a data directory whose file system has no sockets, such as FAT or exFAT. It requires mutex.
+func (s *Server) listenElsewhere() (*net.UnixListener, error) {
+	parent := datadir.GetRuntimePath()
+	if fsutil.CreatePrivateDirectory(parent) != nil {
+		parent = os.TempDir()
+	}
+	parent, err := filepath.Abs(parent)
+	if err == nil {
+		err = os.WriteFile(s.getPath(), []byte(parent), 0o600)
+	}
+	if err != nil {
+		return nil, err
+	}
+	directory := findSocketDirectory(s.directory)
+	if err := fsutil.CreatePrivateDirectory(directory); err != nil {
+		return nil, err
+	}
+	if err := os.RemoveAll(filepath.Join(directory, socketName)); err != nil {
+		return nil, err
+	}
+	s.redirectedDirectory = directory
+	return useSocketPath(directory, listenAt)
+}
+
 func (s *Server) getPath() string { return filepath.Join(s.directory, socketName) }
 
 func (s *Server) isSocketLinked() bool {
 	current, err := os.Lstat(s.getPath())
+	if err == nil && s.redirectedDirectory != "" {
+		_, err = os.Lstat(filepath.Join(s.redirectedDirectory, socketName))
+	}
 	return err == nil && os.SameFile(current, s.socket)
 }
 
@@ -82,6 +123,9 @@ func (s *Server) Close() error {
 	}
 	if s.isSocketLinked() && os.Remove(s.getPath()) == nil {
 		_ = os.WriteFile(s.getPath(), nil, 0o600) // EnsureSocket works without it while any inode is free.
+	}
+	if s.redirectedDirectory != "" {
+		_ = os.RemoveAll(s.redirectedDirectory) // The next start reuses one that remains.
 	}
 	return s.listener.Close()
 }

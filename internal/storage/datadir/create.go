@@ -70,8 +70,10 @@ func checkEmpty(path string) error {
 
 // writeContents writes the identity last, because that file marks a complete data directory.
 func (d *Directory) writeContents(spec Spec) error {
+	if err := checkFileSystem(d.Path); err != nil {
+		return err
+	}
 	err := errors.Join(
-		os.Chmod(d.Path, directoryMode),
 		d.createSubdirectories(),
 		d.writeFirstTable(spec),
 		d.writeWitnessRecords(spec.WitnessRecords),
