@@ -87,7 +87,7 @@ func DescribeSoftware(release string, supported FormatVersion) string {
 
 // GetRelease returns SoftwareVersion without the supported version. It is empty for a bootstrap peer that has never run.
 func (r *PeerRecord) GetRelease() string {
-	release, _, _ := strings.Cut(r.SoftwareVersion, formatSeparator)
+	release, _, _ := strings.Cut(strings.TrimSuffix(r.SoftwareVersion, slowUplinkSuffix), formatSeparator)
 	return release
 }
 
@@ -97,6 +97,6 @@ func (r *PeerRecord) GetSupportedFormat() FormatVersion {
 	if !hasVersion {
 		return FormatBase
 	}
-	version, _ := strconv.ParseUint(text, 10, 8) // It is zero for a malformed number.
+	version, _ := strconv.ParseUint(strings.TrimSuffix(text, slowUplinkSuffix), 10, 8) // It is zero for a malformed number.
 	return FormatVersion(version)
 }

@@ -360,9 +360,8 @@ func TestGroupOutlivesItsLeaderIfOnlyHalfHaveAppliedARemoval(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReleaseBesideASilentWitnessLeavesABareMajority(t *testing.T) {
+func TestReleaseBesideASilentWitnessLeavesASpareVoter(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runPausedScript(t, minimalShape, func(c *cluster) {
 		_, followers := c.getRoles()
 		leaving, first, second := followers[0], followers[1], followers[2]
@@ -370,12 +369,9 @@ func TestKnownIssueReleaseBesideASilentWitnessLeavesABareMajority(t *testing.T) 
 		leaving.setState(protocol.PeerLeaving)
 		c.waitForCondition(time.Minute, "the leaving witness is released", func() bool { return !c.isWitness(leaving, 0) })
 		second.crashPeer(false)
-		if c.isWitness(first, 0) && c.readFirstObject().result == resultRefused {
-			violation = errors.New("three of five witnesses run, and their group refuses a read")
-		}
+		c.assertResult(c.readFirstObject(), resultOK)
 		leaving.setState(protocol.PeerActive)
 		first.startPeer()
 		second.startPeer()
 	})
-	testassert.ExpectKnownIssue(t, violation)
 }

@@ -323,7 +323,7 @@ func TestNewWitnessHandsOffItsGroupInAPause(t *testing.T) {
 		c.storeLargeDocuments(c.objects, smallObjectSize)
 		c.listWitnesses()[0].destroyHost()
 		c.waitUntil(repairTimeout, c.checkGroups)
-		c.waitForCondition(protocol.GracePeriod, "no witness has a copy", func() bool {
+		c.waitForCondition(time.Second, "no witness has a copy", func() bool {
 			return !slices.ContainsFunc(c.listWitnesses(), func(h *host) bool { return len(h.disk.copies) > 0 })
 		})
 	})
@@ -424,9 +424,9 @@ func TestNewWitnessHandsOffAKeptCopyInAPause(t *testing.T) {
 		c.destroyWitnesses()
 		c.endFaults()
 		c.requirePlan().requireFinish()
-		if c.isWitness(holder, 0) && len(holder.disk.copies) > 0 {
+		if c.isWitness(holder, 0) && len(c.oracle.groups[0].ledger.ListKeptRecords()) > 0 {
 			recruitedCount++
-			c.waitForCondition(protocol.GracePeriod, "the witness has no copy", func() bool { return len(holder.disk.copies) == 0 })
+			c.waitForCondition(15*time.Second, "the witness has no copy", func() bool { return len(holder.disk.copies) == 0 })
 		}
 	})
 	if recruitedCount == 0 {

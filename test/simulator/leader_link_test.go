@@ -71,10 +71,10 @@ func TestSlowLinksCauseNoElectionAndNoLateHandoff(t *testing.T) {
 	}
 }
 
-// slowUplinkRate is in bytes per second. The snapshot of slowLeaderShape needs over a minute at that rate.
-const slowUplinkRate = 30_000
+// slowUplinkRate is the lowest at which a witness keeps its seat. The snapshot of slowLeaderShape needs over a minute at that rate.
+const slowUplinkRate = protocol.MinWitnessUplink
 
-var slowLeaderShape = shape{peerCount: 9, groupCount: 1, witnessCount: 5, objectCount: 2048, clientCount: 1, epoch: 2 * time.Minute, namePadding: 1000}
+var slowLeaderShape = shape{peerCount: 9, groupCount: 1, witnessCount: 5, objectCount: 3456, clientCount: 1, epoch: 2 * time.Minute, namePadding: 1000}
 
 // restartWithUplink restarts a peer that has measured rate, and waits until it has caught up.
 func (c *cluster) restartWithUplink(h *host, rate int64) {

@@ -108,6 +108,8 @@ func TestKeptCopyOfARevokedHolderIsReplacedByItsPredecessor(t *testing.T) {
 		c.destroyWitnesses()
 		c.endFaults()
 		c.requirePlan().requireFinish()
+		c.RunFor(15 * time.Second) // A holder that has become a witness hands the kept copy on.
+		sender = c.hostsByID[c.oracle.groups[0].ledger.ListKeptRecords()[0].GetHolder()]
 		sender.setState(protocol.PeerDanger)
 		receiver := c.waitForStep(stepCommitSent)
 		sender.setState(protocol.PeerActive)

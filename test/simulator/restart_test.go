@@ -131,6 +131,7 @@ func TestVoteInFlightAcrossRollbackIsNotForgotten(t *testing.T) {
 
 // commitUnknownPromotion commits the promotion of a learner that has the longest log of the followers.
 func (c *cluster) commitUnknownPromotion(hangsLeaderDisk bool) (leader *host, followers []*host) {
+	c.assertResult(c.deleteFirstObject(), resultOK) // The promotion of its holder would wait for a handoff.
 	leader, followers = c.getRoles()
 	followers[0].setState(protocol.PeerDanger)
 	c.waitForStep(stepMembersChanged)

@@ -10,3 +10,9 @@ func (t *Table) GetSupportedFormat(id protocol.PeerID) protocol.FormatVersion {
 	record, _ := t.GetPeer(id)
 	return record.GetSupportedFormat()
 }
+
+// HasSlowUplink reports whether a peer's record says that its uplink cannot carry the traffic of a witness.
+func (t *Table) HasSlowUplink(id protocol.PeerID) bool {
+	record, _ := t.GetPeer(id)
+	return record.HasSlowUplink()
+}

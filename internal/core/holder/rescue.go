@@ -30,8 +30,7 @@ func (h *Holder) checkRetainedCopies() {
 }
 
 func (h *Holder) isHandoffDue(b *batch) bool {
-	isWitnessed := b.isExpedited && h.isWitness(b.group.id) && b.expeditedAt+maxWitnessedDuration <= h.reactor.GetNow()
-	return h.isEvacuating() || isWitnessed || !h.table.GetSettings().RotationPaused && b.deadline <= h.reactor.GetNow()
+	return h.isEvacuating() || h.isWitness(b.group.id) || !h.table.GetSettings().RotationPaused && b.deadline <= h.reactor.GetNow()
 }
 
 // rescueCopies hands off spare copies, also while rotation is paused. The next check retries those that do not start or fail.

@@ -33,7 +33,8 @@ func scheduleExpiry(c peerContext, listHolders HolderLister, previous groupMembe
 	c.reactor.RunAfter(c.reactor.AddJitter(expiryInterval), func() {
 		notified := retainRecordedHolders(c, listHolders, previous)
 		ExpireAddresses(c.table, c.reactor.Self, c.reactor.Clock.GetWallTime())
-		c.reactor.ForgetSuspects()
+		// Repair must still know that the failure of a lost group's witness is old.
+		c.reactor.ForgetSuspects(func(peer protocol.PeerID) bool { return c.table.GetReplicaCount(peer) > 0 })
 		scheduleExpiry(c, listHolders, notified)
 	})
 }

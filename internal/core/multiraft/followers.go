@@ -48,6 +48,7 @@ type followerState struct {
 	// sampledCommit was the commit index at sampledAt. IsCaughtUp measures how long a learner takes to reach it.
 	sampledCommit uint64
 	sampledAt     reactor.Instant
+	isCaughtUp    bool // The last result of IsCaughtUp.
 }
 
 // getFollower treats a member as alive when the leader first considers it.
@@ -148,7 +149,11 @@ func (l *Leader) GetMaxSnapshotOffset(member protocol.Member) int {
 // HasSlowLearner reports whether a responsive learner has been catching up for longer than slowLearnerDelay.
 func (l *Leader) HasSlowLearner() bool {
 	return slices.ContainsFunc(l.GetRoute().Members, func(member protocol.Member) bool {
-		return member.IsLearner && l.IsResponsive(member) && l.reactor.GetNow()-l.getFollower(member.Replica).createdAt > slowLearnerDelay
+		if !member.IsLearner {
+			return false
+		}
+		learner := l.getFollower(member.Replica)
+		return l.IsResponsive(member) && !learner.isCaughtUp && l.reactor.GetNow()-learner.createdAt > slowLearnerDelay
 	})
 }
 
@@ -161,7 +166,8 @@ func (l *Leader) IsCaughtUp(member protocol.Member) bool {
 		isRecent = isRecent || follower.sampledCommit > 0 && now-follower.sampledAt <= maxLearnerDelay
 		follower.sampledCommit, follower.sampledAt = l.replica.commit, now
 	}
-	return isRecent && progress.State == tracker.StateReplicate && progress.Match >= l.GetRoute().Position.GetIndex()
+	follower.isCaughtUp = isRecent && progress.State == tracker.StateReplicate && progress.Match >= l.GetRoute().Position.GetIndex()
+	return follower.isCaughtUp
 }
 
 func (h *Host) handleReplicaGone(request reactor.Request, message *protocol.ReplicaGone) {

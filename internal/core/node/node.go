@@ -66,6 +66,8 @@ func New(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{reactor: config.Reactor, table: config.Table, Witness: witnessService, Router: routing.New(config.Reactor, config.Table)}
+	// The first record has the mark, because the traffic of its replicas may soon keep the peer from spreading a second.
+	config.Self.SetSlowUplink(isUplinkSlow(config.MaxUploadRate, config.UplinkEstimate.Uplink))
 	n.Gossip = directory.NewGossip(config.Reactor, config.Table, config.Self)
 	n.standing = standing.NewMonitor(config.Reactor, config.Table, n.Gossip, n.Router)
 	if witnessService.MayBeRestored() {
@@ -83,6 +85,7 @@ func New(config Config) (*Node, error) {
 	n.Witness.SetHolder(n.Holder)
 	n.Reads = holder.NewReadServer(n.Holder)
 	n.watchRevocation()
+	n.watchUplink(config.MaxUploadRate)
 	return n, nil
 }
 

@@ -1,16 +1,12 @@
 package reactor
 
 import (
-	"maps"
 	"reflect"
 	"slices"
 	"time"
 
 	"custody/internal/protocol"
 )
-
-// suspicionPeriod is how long a peer that failed a call stays suspect without further evidence.
-const suspicionPeriod = 30 * time.Second
 
 // Request is the context of one received message.
 type Request struct {
@@ -185,7 +181,7 @@ func (r *Reactor) ObserveDisconnects(observer func(protocol.PeerID)) {
 
 func (r *Reactor) recordSender(caller protocol.Caller) {
 	const maxRecentSenderCount = 16
-	delete(r.lastFailure, caller.ID)
+	r.ClearSuspicion(caller.ID)
 	if caller.Role == protocol.RolePeer && caller.ID != r.Self {
 		others := slices.DeleteFunc(r.recentSenders, func(id protocol.PeerID) bool { return id == caller.ID })
 		r.recentSenders = slices.Insert(others[:min(len(others), maxRecentSenderCount-1)], 0, caller.ID)
@@ -194,31 +190,3 @@ func (r *Reactor) recordSender(caller protocol.Caller) {
 
 // ListRecentSenders returns the last few other peers from which a message arrived, the latest first.
 func (r *Reactor) ListRecentSenders() []protocol.PeerID { return slices.Clone(r.recentSenders) }
-
-// ForgetSuspects frees the failures that no longer make a peer suspect. A peer that has vanished sends nothing that would.
-func (r *Reactor) ForgetSuspects() {
-	maps.DeleteFunc(r.lastFailure, func(peer protocol.PeerID, _ Instant) bool { return !r.IsSuspect(peer) })
-}
-
-// CountSuspects returns the number of suspect peers that isCounted accepts.
-func (r *Reactor) CountSuspects(isCounted func(protocol.PeerID) bool) (count int) {
-	for peer := range r.lastFailure {
-		if r.IsSuspect(peer) && isCounted(peer) {
-			count++
-		}
-	}
-	return count
-}
-
-// MarkSuspect records that a peer failed to respond.
-func (r *Reactor) MarkSuspect(peer protocol.PeerID) { r.lastFailure[peer] = r.GetNow() }
-
-// ClearSuspicion records that another peer has just reached peer.
-func (r *Reactor) ClearSuspicion(peer protocol.PeerID) { delete(r.lastFailure, peer) }
-
-// IsSuspect reports whether a peer failed recently and has sent nothing since.
-// Suspicion orders choices; it never decides custody.
-func (r *Reactor) IsSuspect(peer protocol.PeerID) bool {
-	failedAt, found := r.lastFailure[peer]
-	return found && r.GetNow()-failedAt < suspicionPeriod
-}

@@ -55,7 +55,7 @@ type Reactor struct {
 	calls         map[uint64]*pendingCall
 	lastCallID    uint64
 	recentSenders []protocol.PeerID
-	lastFailure   map[protocol.PeerID]Instant
+	failures      map[protocol.PeerID]failurePeriod
 
 	peerLatencies  []peerLatency // The latest reply first.
 	typicalLatency time.Duration
@@ -67,10 +67,10 @@ type Reactor struct {
 // New returns a Reactor that answers only Ping.
 func New(config Config) *Reactor {
 	r := &Reactor{
-		Config:      config,
-		handlers:    map[reflect.Type]func(Request, protocol.Message){},
-		calls:       map[uint64]*pendingCall{},
-		lastFailure: map[protocol.PeerID]Instant{},
+		Config:   config,
+		handlers: map[reflect.Type]func(Request, protocol.Message){},
+		calls:    map[uint64]*pendingCall{},
+		failures: map[protocol.PeerID]failurePeriod{},
 		// A random origin keeps a reply to a previous process from matching a call of this one.
 		lastCallID: config.Random.Uint64() >> 1,
 	}

@@ -102,7 +102,7 @@ func (l *leadership) HandleStepDown(err *protocol.Error) {
 func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Message, timeout time.Duration, reply replyFunc) {
 	// A survivor takes no new replica before its merge, and a small archive may have no other candidate.
 	_, isMerge := body.(*protocol.MergeSurvivor)
-	if voterCount := l.leader.GetRoute().CountVoters(); voterCount < protocol.MinVoterCount && (!isMerge || l.repairer.failedRecruitmentCount == 0) {
+	if voterCount := l.leader.GetRoute().CountVoters(); voterCount < protocol.MinVoterCount && (!isMerge || l.repairer.recruiting.failureCount == 0) {
 		reply(protocol.NewError(protocol.CodeNoMajority, "group %d has %d voters, expected at least %d", l.group, voterCount, protocol.MinVoterCount))
 		return
 	}

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -10,26 +11,64 @@ import (
 )
 
 const (
-	probedCandidateCount = 6
-	recruitmentTimeout   = 4 * time.Second
-	recruitmentBackoff   = time.Second
+	// probedCandidateCount is twice the answers that a recruitment needs, so half of the candidates may be down.
+	probedCandidateCount = 2 * (minNonWitnessCount + 1)
+	// recruitmentTimeout allows for a handshake on a slow link.
+	recruitmentTimeout = 4 * time.Second
+	recruitmentBackoff = time.Second
 	// minNonWitnessCount reachable peers must stay outside a group, or its objects could not rotate.
 	minNonWitnessCount = 2
-	// sharedDomainPenalty applies for each member in a candidate's failure domain, and outweighs any difference in replica counts.
-	sharedDomainPenalty = 1 << 18
-	// stalledPenalty outweighs a domain that is shared with every member.
-	stalledPenalty = 32 * sharedDomainPenalty
-	// maxShareFactor times its share of replicas excludes a peer from balanceReplicas, so that a small domain does not get every group.
-	maxShareFactor = 2
+	// After maxFailedRecruitmentCount failures in a row, lost messages are an unlikely cause, and the group lacks a successor.
+	maxFailedRecruitmentCount = 3
+	maxStalledPeerCount       = 256
 )
 
-// getReplicaPenalty ranks a peer as the successor of replaced: no stalled learner first, then few members in its failure domain, then few replicas.
-func (r *repairer) getReplicaPenalty(peer protocol.PeerID, replicaCount int, replaced protocol.Member) int {
-	if slices.Contains(r.stalledPeers, peer) {
-		return stalledPenalty + replicaCount
+// recruitmentState is what a leader remembers of its recruitments.
+type recruitmentState struct {
+	isRunning               bool
+	failureCount            int // Since the last configuration change.
+	firstFailureAt          reactor.Instant
+	hasUnreachableCandidate bool // A peer that is not absent did not answer the last recruitment.
+	// stalledPeers are the most recent candidates that were chosen and did not become voters. A promotion clears it.
+	stalledPeers []protocol.PeerID
+	// blockedLearnerCount of them have not handed off their copies of the group.
+	blockedLearnerCount int
+}
+
+// recruitment describes one search for a learner.
+type recruitment struct {
+	replaced protocol.Member // Zero if the group is short of voters.
+	isMove   bool            // The replaced voter is healthy.
+	// requiredCount non-witnesses must answer before one of them takes a replica.
+	requiredCount int
+	limits        candidateLimits
+}
+
+// planReplacement accepts any penalty, because a poor witness is better than none.
+func (r *repairer) planReplacement(voters voterSet, replaced voterFacts) recruitment {
+	plan := recruitment{replaced: replaced.Member, limits: candidateLimits{minFormat: r.getRequiredFormat(), maxPenalty: math.MaxInt}}
+	switch {
+	case len(voters) < protocol.MinVoterCount:
+		plan.requiredCount = 1
+	case replaced.reason >= removalReasonGone:
+		// The voter never returns, so waiting for more peers gains nothing.
+		plan.requiredCount = minNonWitnessCount
+	case len(voters) == protocol.MinVoterCount && slices.ContainsFunc(voters, voterFacts.isEvacuating):
+		// The group cannot shrink, and an evacuation matters more than rotation.
+		plan.requiredCount = minNonWitnessCount
+	default:
+		plan.requiredCount = minNonWitnessCount + 1
 	}
-	candidate, _ := r.table.GetPeer(peer)
-	return r.countDomainMembers(candidate.Domain, replaced)*sharedDomainPenalty + replicaCount
+	return plan
+}
+
+func (r *repairer) getCandidateFacts(peer protocol.PeerID, replaced protocol.Member) candidateFacts {
+	record, _ := r.table.GetPeer(peer)
+	return candidateFacts{
+		isDialable: !record.Reachability.IsOutboundOnly, supportedFormat: record.GetSupportedFormat(),
+		hasStalled: slices.Contains(r.recruiting.stalledPeers, peer), hasSlowUplink: record.HasSlowUplink(),
+		sharedDomainCount: r.countDomainMembers(record.Domain, replaced), replicaCount: r.table.GetReplicaCount(peer),
+	}
 }
 
 func (r *repairer) countDomainMembers(domain string, excluded protocol.Member) (count int) {
@@ -41,75 +80,56 @@ func (r *repairer) countDomainMembers(domain string, excluded protocol.Member) (
 	return count
 }
 
-func (r *repairer) chooseCandidates(replaced protocol.Member) []protocol.PeerID {
-	table := r.table
-	return placement.ChoosePeers(r.reactor, table, r.leader.GetRoute(), probedCandidateCount, func(id protocol.PeerID) bool { return !table.IsOutboundOnly(id) },
-		func(record protocol.PeerRecord) int {
-			return r.getReplicaPenalty(record.ID, table.GetReplicaCount(record.ID), replaced)
-		})
+// chooseCandidates returns the dialable non-witnesses to probe, the best first. Those that the limits of plan exclude still count as holders.
+func (r *repairer) chooseCandidates(plan recruitment) []protocol.PeerID {
+	isDialable := func(id protocol.PeerID) bool { return !r.table.IsOutboundOnly(id) }
+	return placement.ChoosePeers(r.reactor, r.table, r.leader.GetRoute(), probedCandidateCount, isDialable, func(record protocol.PeerRecord) int {
+		penalty, _ := rankCandidate(r.getCandidateFacts(record.ID, plan.replaced), plan.limits)
+		return penalty
+	})
 }
 
-// getRequiredCandidateCount returns how many non-witnesses must answer before one of them may take a replica.
-func (r *repairer) getRequiredCandidateCount(reason removalReason) int {
-	switch voterCount := r.leader.GetRoute().CountVoters(); {
-	case voterCount < protocol.MinVoterCount:
-		return 1
-	case reason == removalReasonGone || reason == removalReasonOverloaded:
-		// The replaced peer becomes a non-witness.
-		return minNonWitnessCount
-	case voterCount == protocol.MinVoterCount && r.hasEvacuatingVoter():
-		// The group cannot shrink, and an evacuation matters more than rotation.
-		return minNonWitnessCount
-	default:
-		return minNonWitnessCount + 1
-	}
+// drawNonWitnesses returns up to count random eligible peers outside the group that isAllowed accepts.
+func (r *repairer) drawNonWitnesses(count int, isAllowed func(protocol.PeerID) bool) []protocol.PeerID {
+	isIncluded := func(id protocol.PeerID) bool { return r.table.IsEligible(id) && isAllowed(id) }
+	return placement.ChoosePeers(r.reactor, r.table, r.leader.GetRoute(), count, isIncluded, func(protocol.PeerRecord) int { return 0 })
 }
 
-func (r *repairer) hasOutboundOnlyHolder() bool {
-	return len(placement.ChoosePeers(r.reactor, r.table, r.leader.GetRoute(), 1,
-		func(id protocol.PeerID) bool { return r.table.IsOutboundOnly(id) && r.table.IsEligible(id) }, func(protocol.PeerRecord) int { return 0 })) > 0
-}
-
-// recruitWitness probes some candidates and adds the best as a learner. replaced is zero if the group is short of voters.
-func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason) {
-	r.hasUnreachableCandidate = false
-	candidates, requiredCount := r.chooseCandidates(replaced), r.getRequiredCandidateCount(reason)
+// recruitWitness probes some candidates, and adds the best of the first plan.requiredCount that answer as a learner.
+// It waits for further answers while that one has a slow uplink, or the limits exclude all of them.
+func (r *repairer) recruitWitness(plan recruitment) {
+	r.recruiting.hasUnreachableCandidate = false
+	candidates := r.chooseCandidates(plan)
 	// One of the non-witnesses may be outbound-only. Two of them may have no path to each other.
-	if len(candidates) > 0 && len(candidates) < requiredCount && r.hasOutboundOnlyHolder() {
-		requiredCount--
+	if len(candidates) > 0 && len(candidates) < plan.requiredCount && len(r.drawNonWitnesses(1, r.table.IsOutboundOnly)) > 0 {
+		plan.requiredCount--
 	}
-	if len(candidates) < requiredCount {
+	if len(candidates) < plan.requiredCount {
 		r.failRecruitment()
 		return
 	}
-	r.isRecruiting = true
+	r.recruiting.isRunning = true
 	var best protocol.PeerID
-	bestPenalty, acceptedCount, pendingCount := 0, 0, len(candidates)
+	bestPenalty, answerCount, pendingCount, isDecided := 0, 0, len(candidates), false
 	probe := &protocol.ProbeMembership{Group: r.group, RoutePosition: r.leader.GetRoute().Position}
 	for _, candidate := range candidates {
-		reactor.Call(r.reactor, candidate, probe, r.reactor.ScaleTimeout(recruitmentTimeout), func(replicas *protocol.ReplicaCount, err error) {
-			pendingCount--
-			if acceptedCount >= requiredCount || !r.leader.IsCurrent() {
+		reactor.Call(r.reactor, candidate, probe, r.reactor.ScaleTimeout(recruitmentTimeout), func(answer *protocol.ReplicaCount, err error) {
+			if isDecided || !r.leader.IsCurrent() {
 				return
 			}
-			if err != nil && r.reactor.IsSuspect(candidate) && !r.table.IsAbsent(candidate) {
-				r.hasUnreachableCandidate = true
-			}
+			pendingCount--
 			if err == nil {
-				acceptedCount++
-				penalty := r.getReplicaPenalty(candidate, replicas.Count, replaced)
-				isFull := reason == removalReasonOverloaded && replicas.Count >= maxShareFactor*r.getReplicaShare()
-				if replicas.SupportedFormat < r.getRequiredFormat() {
-					r.markStalled(candidate)
-				} else if !isFull && (best == 0 || penalty < bestPenalty) {
+				answerCount++
+				if penalty, isAllowed := r.rankAnswer(candidate, answer, plan); isAllowed && (best == 0 || penalty < bestPenalty) {
 					best, bestPenalty = candidate, penalty
 				}
+			} else if r.reactor.IsSuspect(candidate) && !r.table.IsAbsent(candidate) {
+				r.recruiting.hasUnreachableCandidate = true
 			}
 			switch {
-			case acceptedCount == requiredCount && best != 0 && (reason != removalReasonOverloaded || r.isBetterCandidate(bestPenalty, replaced)):
-				r.addLearner(best, replaced, reason)
-			case acceptedCount == requiredCount && pendingCount > 0:
-				acceptedCount-- // A better candidate may still answer.
+			case answerCount >= plan.requiredCount && best != 0 && (pendingCount == 0 || !r.table.HasSlowUplink(best)):
+				isDecided = true
+				r.addLearner(best, plan)
 			case pendingCount == 0:
 				r.failRecruitment()
 			}
@@ -117,16 +137,25 @@ func (r *repairer) recruitWitness(replaced protocol.Member, reason removalReason
 	}
 }
 
-// markStalled makes the next recruitments try every other candidate before peer.
-func (r *repairer) markStalled(peer protocol.PeerID) {
-	r.stalledPeers = append(r.stalledPeers[max(0, len(r.stalledPeers)+1-maxStalledPeerCount):], peer)
+// rankAnswer is rankCandidate with the candidate's own facts, which are newer than those of the directory.
+func (r *repairer) rankAnswer(candidate protocol.PeerID, answer *protocol.ReplicaCount, plan recruitment) (penalty int, isAllowed bool) {
+	facts := r.getCandidateFacts(candidate, plan.replaced)
+	facts.replicaCount, facts.supportedFormat = answer.Count, answer.SupportedFormat
+	if facts.supportedFormat < plan.limits.minFormat {
+		r.markStalled(candidate)
+	}
+	return rankCandidate(facts, plan.limits)
 }
 
-func (r *repairer) addLearner(peer protocol.PeerID, replaced protocol.Member, reason removalReason) {
-	request := &protocol.CreateReplica{Group: r.group, RoutePosition: r.leader.GetRoute().Position}
-	if reason == removalReasonOverloaded {
-		request.MaxReplicaCount = maxShareFactor * r.getReplicaShare() // Other leaders may have probed the same peer.
-	}
+// markStalled makes the next recruitments try every other candidate before peer.
+func (r *repairer) markStalled(peer protocol.PeerID) {
+	stalled := r.recruiting.stalledPeers
+	r.recruiting.stalledPeers = append(stalled[max(0, len(stalled)+1-maxStalledPeerCount):], peer)
+}
+
+func (r *repairer) addLearner(peer protocol.PeerID, plan recruitment) {
+	// The candidate checks the limit again, because other leaders may have probed it at the same time.
+	request := &protocol.CreateReplica{Group: r.group, RoutePosition: r.leader.GetRoute().Position, MaxReplicaCount: plan.limits.replicaLimit}
 	reactor.Call(r.reactor, peer, request, r.reactor.ScaleTimeout(recruitmentTimeout), func(created *protocol.Member, err error) {
 		if !r.leader.IsCurrent() {
 			return
@@ -136,116 +165,19 @@ func (r *repairer) addLearner(peer protocol.PeerID, replaced protocol.Member, re
 			r.failRecruitment()
 			return
 		}
-		r.isRecruiting = false
-		if reason == removalReasonOverloaded {
-			r.overloaded = replaced.Replica
+		r.recruiting.isRunning = false
+		if plan.isMove {
+			r.moved = plan.replaced.Replica
 		}
 		r.proposeMember(protocol.Member{Peer: peer, Replica: created.Replica, IsLearner: true})
 	})
 }
 
 func (r *repairer) failRecruitment() {
-	r.isRecruiting = false
-	if r.failedRecruitmentCount++; r.failedRecruitmentCount == 1 {
-		r.firstFailureAt = r.reactor.GetNow()
+	if r.recruiting.failureCount == 0 {
+		r.recruiting.firstFailureAt = r.reactor.GetNow()
 	}
+	r.recruiting.failureCount++
+	r.recruiting.isRunning = false
 	r.nextStepTime = r.reactor.GetNow() + r.reactor.AddJitter(recruitmentBackoff)
-}
-
-// isBetterCandidate reports whether moving a member's replica to a candidate with the given penalty gains minPenaltyGain.
-func (r *repairer) isBetterCandidate(penalty int, member protocol.Member) bool {
-	return penalty+r.minPenaltyGain <= r.getReplicaPenalty(member.Peer, r.table.GetReplicaCount(member.Peer), member)
-}
-
-// getReplicaShare returns the mean number of replicas of an eligible peer, rounded up.
-func (r *repairer) getReplicaShare() int {
-	archive, peerCount := r.table.GetArchive(), max(1, r.table.GetEligibleCount())
-	return (archive.GroupCount*archive.WitnessCount + peerCount - 1) / peerCount
-}
-
-// balanceReplicas moves one replica out of a failure domain that has the group's majority, or else away from a follower that has more than its share.
-func (r *repairer) balanceReplicas() {
-	r.overloaded, r.failedRecruitmentCount = 0, 0
-	table, members := r.table, r.leader.GetRoute().Members
-	if slices.ContainsFunc(members, func(member protocol.Member) bool { return !r.leader.IsResponsive(member) }) {
-		return
-	}
-	var fullest protocol.Member
-	replicaCount := r.getReplicaShare()
-	if r.spreadDomains(maxShareFactor * replicaCount) {
-		return
-	}
-	for _, member := range members {
-		if count := table.GetReplicaCount(member.Peer); count > replicaCount && member.Replica != r.leader.GetReplicaID() {
-			fullest, replicaCount = member, count
-		}
-	}
-	if fullest.Replica == 0 {
-		return
-	}
-	r.minPenaltyGain = 2
-	if candidates := r.chooseCandidates(fullest); len(candidates) > 0 &&
-		r.isBetterCandidate(r.getReplicaPenalty(candidates[0], table.GetReplicaCount(candidates[0]), fullest), fullest) {
-		r.recruitWitness(fullest, removalReasonOverloaded)
-	}
-}
-
-// spreadDomains reports whether it began to replace a follower in a failure domain without which the group has no majority.
-// That requires a candidate with fewer than maxReplicaCount replicas, in a domain with fewer of the other members.
-func (r *repairer) spreadDomains(maxReplicaCount int) bool {
-	table, members := r.table, r.leader.GetRoute().Members
-	var fullest protocol.Member
-	for _, member := range members {
-		record, _ := table.GetPeer(member.Peer)
-		isInMajorityDomain := record.Domain != "" && 2*r.countDomainMembers(record.Domain, protocol.Member{}) >= len(members)
-		if isInMajorityDomain && member.Replica != r.leader.GetReplicaID() && table.GetReplicaCount(member.Peer) >= table.GetReplicaCount(fullest.Peer) {
-			fullest = member
-		}
-	}
-	r.minPenaltyGain = sharedDomainPenalty / 2
-	hasSuccessor := fullest.Replica != 0 && slices.ContainsFunc(r.chooseCandidates(fullest), func(peer protocol.PeerID) bool {
-		count := table.GetReplicaCount(peer)
-		return count < maxReplicaCount && r.isBetterCandidate(r.getReplicaPenalty(peer, count, fullest), fullest)
-	})
-	if hasSuccessor {
-		r.recruitWitness(fullest, removalReasonOverloaded)
-	}
-	return hasSuccessor
-}
-
-// checkReplicaEligibility returns the reason why this peer cannot take a replica in a group from caller, or nil.
-// routePosition identifies the caller's configuration, which gossip may not yet have delivered.
-func (s *Service) checkReplicaEligibility(caller protocol.PeerID, group protocol.GroupID, routePosition protocol.Position) *protocol.Error {
-	known := s.table.GetRoute(group)
-	isWitness := known.HasPeer(caller)
-	switch {
-	case int(group) >= s.table.GetArchive().GroupCount:
-		return protocol.NewError(protocol.CodeInvalid, "group %d does not exist", group)
-	case !isWitness && routePosition <= known.Position:
-		// This also keeps the bootstrap member of an abandoned recovery from forming a second group in one generation.
-		return protocol.NewError(protocol.CodeDenied, "peer %s is not a known witness of group %d", caller, group)
-	case s.host.IsStopping() || s.table.IsEvacuating(s.reactor.Self) || s.table.GetFault(s.reactor.Self) != protocol.RefusalNone || s.host.IsLogStalled():
-		return protocol.NewError(protocol.CodeIneligible, "peer %s is not taking replicas", s.reactor.Self)
-	case s.host.GetReplica(group) != nil:
-		return protocol.NewError(protocol.CodeIneligible, "peer %s already has a replica of group %d", s.reactor.Self, group)
-	default:
-		return nil
-	}
-}
-
-func (s *Service) handleProbeMembership(request reactor.Request, probe *protocol.ProbeMembership) {
-	replicas := &protocol.ReplicaCount{Count: s.host.GetStatus().ReplicaCount, SupportedFormat: s.table.GetSupportedFormat(s.reactor.Self)}
-	request.Reply(selectReply(replicas, s.checkReplicaEligibility(request.Caller.ID, probe.Group, probe.RoutePosition)))
-}
-
-func (s *Service) handleCreateReplica(request reactor.Request, message *protocol.CreateReplica) {
-	if err := s.checkReplicaEligibility(request.Caller.ID, message.Group, message.RoutePosition); err != nil {
-		request.Reply(err)
-		return
-	}
-	if count := s.host.GetStatus().ReplicaCount; message.MaxReplicaCount > 0 && count >= message.MaxReplicaCount {
-		request.Reply(protocol.NewError(protocol.CodeIneligible, "peer %s has %d replicas, expected fewer than %d", s.reactor.Self, count, message.MaxReplicaCount))
-		return
-	}
-	request.Reply(&protocol.Member{Peer: s.reactor.Self, Replica: s.host.CreateReplica(message.Group, request.Caller.ID), IsLearner: true})
 }

@@ -82,9 +82,13 @@ func (s *Service) GetLedger(group protocol.GroupID) *ledger.Ledger {
 // ListHolders returns the holders in the local ledger of a group, or nil.
 func (s *Service) ListHolders(group protocol.GroupID) []protocol.HolderLoad {
 	if local := s.GetLedger(group); local != nil {
-		return local.GetStatus(&protocol.GetGroupStatus{IncludeHolders: true}, 0, 0).Holders
+		return listHolders(local)
 	}
 	return nil
+}
+
+func listHolders(state *ledger.Ledger) []protocol.HolderLoad {
+	return state.GetStatus(&protocol.GetGroupStatus{IncludeHolders: true}, 0, 0).Holders
 }
 
 // ObserveApplied sets a callback that runs after a running replica applies an entry of the given Raft term.

@@ -4,9 +4,8 @@ import "custody/internal/core/timing"
 
 // Each conversion fails to compile if its operand is negative, which asserts the relation above it.
 const (
-	// Raft has abandoned a transfer of leadership before the next repair step, and the next transfer leaves time for that step.
+	// Raft has abandoned a transfer of leadership before the next repair step.
 	_ = uint64(changeTimeout - timing.ElectionTimeout)
-	_ = uint64(leaderTransferBackoff - 2*changeTimeout)
 	// A store leaves a tenth of its timeout for its entry.
 	_ = uint64(100 * (0.9 - searchTimeShare - assignmentTimeShare))
 	// A receiver's report arrives before a probe is due, even if its first witness does not answer.

@@ -1,0 +1,77 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+const (
+	// balanceInterval is the mean time between two moves in one group. Each costs a snapshot.
+	balanceInterval = 20 * time.Second
+	// maxShareFactor times its share of replicas excludes a peer from a move, so that a small domain does not get every group.
+	maxShareFactor = 2
+	// minReplicaGain is the smallest difference in replicas that a move evens out. One less would only swap the two peers' counts.
+	minReplicaGain = 2
+)
+
+// balanceReplicas begins to move the replica of one healthy follower, if a better peer exists for it.
+func (r *repairer) balanceReplicas(voters voterSet) {
+	r.moved, r.recruiting.failureCount = 0, 0
+	followers := voters.filterVoters(func(voter voterFacts) bool { return !voter.isLeader })
+	slow, hasSlow := followers.findFirst(func(voter voterFacts) bool { return voter.hasSlowUplink })
+	if hasSlow && r.moveSlowReplica(slow.Member) || slices.ContainsFunc(voters, voterFacts.isSilent) {
+		return
+	}
+	// The failure of a domain with half of the voters would stop the group.
+	concentrated := followers.filterVoters(func(voter voterFacts) bool {
+		record, _ := r.table.GetPeer(voter.Peer)
+		return record.Domain != "" && 2*r.countDomainMembers(record.Domain, protocol.Member{}) >= len(voters)
+	})
+	if !r.moveFullestReplica(concentrated, sharedDomainPenalty/2) {
+		r.moveFullestReplica(followers.filterVoters(func(voter voterFacts) bool { return r.table.GetReplicaCount(voter.Peer) > r.getReplicaShare() }), minReplicaGain)
+	}
+}
+
+// getReplicaShare returns the mean number of replicas of an eligible peer, rounded up.
+func (r *repairer) getReplicaShare() int {
+	archive, peerCount := r.table.GetArchive(), max(1, r.table.GetEligibleCount())
+	return (archive.GroupCount*archive.WitnessCount + peerCount - 1) / peerCount
+}
+
+// moveSlowReplica reports whether it began to replace a follower with a slow uplink. Any faster peer may succeed it, if
+// minNonWitnessCount faster ones stay outside the group. Otherwise slow peers would have to hold the group's documents.
+func (r *repairer) moveSlowReplica(slow protocol.Member) bool {
+	isFast := func(id protocol.PeerID) bool { return !r.table.HasSlowUplink(id) }
+	return len(r.drawNonWitnesses(minNonWitnessCount+1, isFast)) > minNonWitnessCount && r.startMove(slow, candidateLimits{maxPenalty: slowUplinkPenalty - 1})
+}
+
+// moveFullestReplica reports whether it began to replace the follower with the most replicas, by a peer whose penalty is lower by minGain.
+func (r *repairer) moveFullestReplica(followers voterSet, minGain int) bool {
+	if len(followers) == 0 {
+		return false
+	}
+	fullest := slices.MaxFunc(followers, func(left, right voterFacts) int {
+		return r.table.GetReplicaCount(left.Peer) - r.table.GetReplicaCount(right.Peer)
+	}).Member
+	facts := r.getCandidateFacts(fullest.Peer, fullest)
+	facts.hasSlowUplink = false // Only moveSlowReplica may trade a fast holder for a slow one.
+	penalty, _ := rankCandidate(facts, candidateLimits{})
+	return r.startMove(fullest, candidateLimits{replicaLimit: maxShareFactor * r.getReplicaShare(), maxPenalty: penalty - minGain})
+}
+
+// startMove reports whether it began a recruitment. It probes nobody unless the directory shows a candidate within limits.
+func (r *repairer) startMove(moved protocol.Member, limits candidateLimits) bool {
+	limits.minFormat = r.getRequiredFormat()
+	// The moved voter becomes a non-witness, and so replaces its successor among them.
+	plan := recruitment{replaced: moved, isMove: true, requiredCount: minNonWitnessCount, limits: limits}
+	hasSuccessor := slices.ContainsFunc(r.chooseCandidates(plan), func(peer protocol.PeerID) bool {
+		_, isAllowed := rankCandidate(r.getCandidateFacts(peer, moved), limits)
+		return isAllowed
+	})
+	if hasSuccessor {
+		r.recruitWitness(plan)
+	}
+	return hasSuccessor
+}

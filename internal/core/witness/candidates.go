@@ -1,0 +1,42 @@
+package witness
+
+import "custody/internal/protocol"
+
+// Each penalty outweighs the sum of all lower ones, and their sum is below the penalty that placement.ChoosePeers gives a suspect peer.
+const (
+	// sharedDomainPenalty applies for each member in the candidate's failure domain. It exceeds any number of replicas, which cost 1 each.
+	sharedDomainPenalty = 1 << 18
+	slowUplinkPenalty   = 16 * sharedDomainPenalty
+	// stalledPenalty is the highest, so that peers which never become voters cannot keep a group from trying the others.
+	stalledPenalty = 2 * slowUplinkPenalty
+)
+
+// candidateFacts is what a leader knows about an eligible peer as the successor of a voter.
+type candidateFacts struct {
+	isDialable        bool
+	supportedFormat   protocol.FormatVersion
+	hasStalled        bool // It was chosen recently, and did not become a voter.
+	hasSlowUplink     bool
+	sharedDomainCount int // Of the members in its failure domain, apart from the replaced one.
+	replicaCount      int
+}
+
+// candidateLimits are the demands of one recruitment.
+type candidateLimits struct {
+	minFormat    protocol.FormatVersion
+	replicaLimit int // A candidate must have fewer replicas. Zero is no limit.
+	maxPenalty   int
+}
+
+// rankCandidate decides whether a peer may be recruited. Among those that may, the lowest penalty wins.
+func rankCandidate(candidate candidateFacts, limits candidateLimits) (penalty int, isAllowed bool) {
+	penalty = candidate.sharedDomainCount*sharedDomainPenalty + candidate.replicaCount
+	if candidate.hasSlowUplink {
+		penalty += slowUplinkPenalty
+	}
+	if candidate.hasStalled {
+		penalty += stalledPenalty
+	}
+	hasRoom := limits.replicaLimit == 0 || candidate.replicaCount < limits.replicaLimit
+	return penalty, candidate.isDialable && candidate.supportedFormat >= limits.minFormat && hasRoom && penalty <= limits.maxPenalty
+}

@@ -1,0 +1,115 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
+	"custody/internal/protocol"
+)
+
+const (
+	// leaderTransferBackoff leaves time for one repair step between two transfers that fail.
+	leaderTransferBackoff = 2 * changeTimeout
+	// A leader whose recruitments have failed for this long, beside a present candidate that it cannot reach, lets the next voter try.
+	// The first outlasts a report of that candidate's absence. An evacuation cannot wait for one.
+	blockedRepairTimeout     = 45 * time.Second
+	blockedEvacuationTimeout = 10 * time.Second
+	// slowCommitDelay is several round trips of any link, so a longer commit has waited in a queue.
+	slowCommitDelay = time.Second
+	// minUplinkRatio makes each transfer raise the leader's rate by more than the error of a measurement, so the leadership does not circulate.
+	minUplinkRatio   = 2
+	uplinkPollPeriod = 30 * time.Second
+)
+
+// canLead reports whether a member is a healthy follower that has answered one of the last two heartbeats.
+func (r *repairer) canLead(member protocol.Member) bool {
+	return !member.IsLearner && member.Replica != r.leader.GetReplicaID() &&
+		r.getRemovalReason(member) == removalReasonNone && r.leader.GetIdleDuration(member) <= 2*timing.TickInterval
+}
+
+// yieldLeadership reports whether this peer should not lead, and has asked another voter to take over.
+func (r *repairer) yieldLeadership() bool {
+	self := r.reactor.Self
+	if r.host.IsStopping() || r.table.IsEvacuating(self) || r.table.GetFault(self) == protocol.RefusalCannotDial {
+		return r.transferLeadership()
+	}
+	return r.table.HasSlowUplink(self) && r.transferToFastVoter()
+}
+
+// transferLeadership reports whether it asked a healthy voter to take over.
+func (r *repairer) transferLeadership() bool {
+	return r.transferToFastVoter() || r.transferToLongestLog(r.canLead)
+}
+
+func (r *repairer) transferToFastVoter() bool {
+	return r.transferToLongestLog(func(member protocol.Member) bool { return r.canLead(member) && !r.table.HasSlowUplink(member.Peer) })
+}
+
+// transferToLongestLog chooses the voter that can take over soonest among those that isAllowed accepts.
+func (r *repairer) transferToLongestLog(isAllowed func(protocol.Member) bool) bool {
+	var successor protocol.Member
+	for _, member := range r.leader.GetRoute().Members {
+		if isAllowed(member) && (successor.Replica == 0 || r.leader.GetMatchIndex(member) > r.leader.GetMatchIndex(successor)) {
+			successor = member
+		}
+	}
+	return successor.Replica != 0 && r.transferLeadershipTo(successor)
+}
+
+// transferLeadershipTo reports whether it asked successor to take over.
+func (r *repairer) transferLeadershipTo(successor protocol.Member) bool {
+	now := r.reactor.GetNow()
+	if now < r.nextTransferTime || !r.canLead(successor) {
+		return false
+	}
+	r.nextTransferTime, r.nextStepTime = now+leaderTransferBackoff, now+changeTimeout
+	r.leader.TransferLeadership(successor.Replica)
+	return true
+}
+
+// isRecruitmentBlocked reports whether another voter may reach the candidates that this leader cannot.
+// The first members of a rebuilt group keep their leader, which runs the recovery.
+func (r *repairer) isRecruitmentBlocked(voters voterSet) bool {
+	timeout := blockedRepairTimeout
+	if slices.ContainsFunc(voters, voterFacts.isEvacuating) {
+		timeout = blockedEvacuationTimeout
+	}
+	return r.recruiting.hasUnreachableCandidate && r.recruiting.failureCount >= maxFailedRecruitmentCount &&
+		r.reactor.GetNow()-r.recruiting.firstFailureAt >= timeout && len(voters) >= protocol.MinVoterCount
+}
+
+// rotateLeadership reports whether it asked the next healthy voter of the route to take over. That order gives each a turn.
+func (r *repairer) rotateLeadership() bool {
+	members := r.leader.GetRoute().Members
+	next := 1 + slices.IndexFunc(members, func(member protocol.Member) bool { return member.Replica == r.leader.GetReplicaID() })
+	return slices.ContainsFunc(slices.Concat(members[next:], members[:next]), r.transferLeadershipTo)
+}
+
+// seekFasterLeader hands over to a voter with a much faster uplink if replication is slow, because a leader sends every
+// entry to each member, and all snapshots. Only measured rates count, so a busy processor causes no transfer.
+func (r *repairer) seekFasterLeader() {
+	now, ownUplink := r.reactor.GetNow(), r.host.GetUplink()
+	if now < r.nextUplinkPollTime || ownUplink == 0 || ownUplink == protocol.UnlimitedUplink ||
+		!r.leader.HasSlowLearner() && !r.leader.HasProposalOlderThan(slowCommitDelay) {
+		return
+	}
+	r.nextUplinkPollTime = now + uplinkPollPeriod
+	var fastest protocol.Member
+	pendingCount, highestUplink := 0, minUplinkRatio*ownUplink-1
+	for _, member := range r.leader.GetRoute().Members {
+		if !r.canLead(member) {
+			continue
+		}
+		pendingCount++
+		reactor.Call(r.reactor, member.Peer, &protocol.PollReplica{Group: r.group}, recruitmentTimeout, func(state *protocol.ReplicaState, err error) {
+			if err == nil && state.Uplink > highestUplink {
+				fastest, highestUplink = member, state.Uplink
+			}
+			if pendingCount--; pendingCount == 0 && fastest.Replica != 0 && r.leader.IsCurrent() && r.transferLeadershipTo(fastest) {
+				r.reactor.Logger.Info("transferring a leadership to a witness with a faster uplink", "group", r.group, "peer", fastest.Peer)
+			}
+		})
+	}
+}
