@@ -14428,8 +14428,8 @@ func (z *RetiredPeers) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Revocation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
 	for za0001 := range z.Orders {
 		// array header, size 3
@@ -14447,6 +14447,10 @@ func (z *Revocation) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsProxy)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerGroups)))
+	for za0003 := range z.FormerGroups {
+		o = msgp.AppendUint32(o, uint32(z.FormerGroups[za0003]))
+	}
 	return
 }
 
@@ -14543,6 +14547,31 @@ func (z *Revocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerGroups")
+			return
+		}
+		if cap(z.FormerGroups) >= int(zb0005) {
+			z.FormerGroups = (z.FormerGroups)[:zb0005]
+		} else {
+			z.FormerGroups = make([]GroupID, zb0005)
+		}
+		for za0003 := range z.FormerGroups {
+			{
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerGroups", za0003)
+					return
+				}
+				z.FormerGroups[za0003] = GroupID(zb0006)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14565,7 +14594,7 @@ func (z *Revocation) Msgsize() (s int) {
 	for za0002 := range z.Contacts {
 		s += z.Contacts[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.FormerGroups) * (msgp.Uint32Size))
 	return
 }
 

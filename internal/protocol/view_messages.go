@@ -26,7 +26,7 @@ type GetView struct {
 	ConfirmsLease bool
 	// OmitsContacts asks for a View without Contacts.
 	OmitsContacts bool
-	// KnownRoutes are the positions that a client knows for the groups that it uses.
+	// KnownRoutes are the positions that a client knows for the groups that it uses, or those of a revoked peer's replicas.
 	KnownRoutes []GroupPosition
 }
 
@@ -64,6 +64,8 @@ type Revocation struct {
 	// Contacts has the receiver that such an order names, and is otherwise empty.
 	Contacts []PeerRecord
 	IsProxy  bool // The answering peer passes the caller's GroupRequests on, because it is not revoked itself.
+	// FormerGroups are those of GetView.KnownRoutes that have removed the caller, which may therefore delete their custody logs.
+	FormerGroups []GroupID
 }
 
 // ListNamedPeers returns the holders and receivers that a reply of a group directs a client to.

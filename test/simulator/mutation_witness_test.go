@@ -22,7 +22,7 @@ var witnessMutations = []mutation{
 		original: "ChecksAll: true", replacement: "ChecksAll: false",
 	},
 	{
-		name: "replica accepted from a replaced bootstrap member", file: "core/witness/recruitment.go", tests: "AbandonedRecovery",
+		name: "replica accepted from a replaced bootstrap member", file: "core/witness/replica_requests.go", tests: "AbandonedRecovery",
 		original: "case !isWitness && routePosition", replacement: "case false && !isWitness && routePosition",
 	},
 	{
@@ -32,5 +32,17 @@ var witnessMutations = []mutation{
 	{
 		name: "restored leader aborts the store of an absent receiver", file: "core/witness/supervision.go", tests: "RestartedReceiverCommitsAStore",
 		original: "return !isStore ||", replacement: "return true ||",
+	},
+	{
+		name: "revoked peer deletes a log that its group needs", file: "core/standing/revocation.go", tests: "VoidRevocationLosesNoGroup",
+		original: "route.Position >= known.Position && !route.HasPeer(caller.ID)", replacement: "route.Position >= known.Position",
+	},
+	{
+		name: "responsive voter leaves before a silent one", file: "core/witness/removal.go", tests: "ReleaseBesideASilentWitness",
+		original: "spareCount == 0 && removed.isResponsive", replacement: "false && removed.isResponsive",
+	},
+	{
+		name: "learner votes before its handoffs", file: "core/witness/learner.go", tests: "LearnerVotesOnlyAfter",
+		original: "(copyCount == 0 ||", replacement: "(true ||",
 	},
 }

@@ -30,6 +30,12 @@ func Synchronize(r *reactor.Reactor, t *Table, peer protocol.PeerID, done func(e
 	e.compareDigests()
 }
 
+// SynchronizeOrders is Synchronize for only the orders, so that a revoked peer learns no address and no route.
+func SynchronizeOrders(r *reactor.Reactor, t *Table, peer protocol.PeerID, done func(error)) {
+	e := &exchange{reactor: r, table: t, peer: peer, isLimitedToOrders: true, merge: t.mergeEntries, done: done}
+	e.compareDigests()
+}
+
 // exchange is the initiator's side of anti-entropy: it compares digests, pulls the
 // parts that differ, and pushes the entries of those parts that it did not receive.
 type exchange struct {
@@ -39,6 +45,8 @@ type exchange struct {
 	isGossip bool // Subscribe, and push records and routes as well as orders.
 	merge    func(*protocol.DirectoryEntries) error
 	done     func(error)
+
+	isLimitedToOrders bool
 
 	digestModulus     uint64
 	partBits          uint8
@@ -68,6 +76,7 @@ func (e *exchange) compareDigests() {
 		for offset, remoteDigest := range reply.Buckets {
 			switch index := bucketCount - len(reply.Buckets) + offset; {
 			case e.areDigestsEqual(remoteDigest, e.table.buckets[index].digest):
+			case e.isLimitedToOrders && getBucketKind(index) != ChangeOrder:
 			case e.partBits > 0 && getBucketKind(index) == ChangePeer:
 				e.uncomparedBuckets = append(e.uncomparedBuckets, uint16(index))
 			default:

@@ -13,31 +13,36 @@ const salvageReportInterval = 500 * time.Millisecond
 type salvageState struct {
 	reports map[protocol.PeerID]*protocol.SalvageReport // At the receiver. Each source needs an order, which bounds it.
 
-	serial            uint64 // At the source: that of the newest order.
+	timer             *reactor.Timer // At the source, as are the following fields. It runs tickRevocation.
+	serial            uint64         // Of the newest order.
 	receiver          protocol.PeerID
 	previousSentCount uint64
 	nextCheckAt       reactor.Instant
 }
 
 // BeginRevocation makes a revoked peer keep asking about its copies, because no group notifies it any more.
-func (h *Holder) BeginRevocation() {
-	var timer *reactor.Timer
-	timer = h.reactor.RunAfter(0, func() {
-		timer.Reset(salvageReportInterval)
-		state, order, now := &h.salvage, h.table.GetSalvage(h.reactor.Self), h.reactor.GetNow()
-		if order.Serial != state.serial {
-			state.serial, state.receiver, state.previousSentCount, state.nextCheckAt = order.Serial, order.Receiver, h.counters.SentCount, now
+func (h *Holder) BeginRevocation() { h.salvage.timer.Reset(0) }
+
+// tickRevocation repeats until the revocation is void. A last check then covers the notifications that the peer has missed.
+func (h *Holder) tickRevocation() {
+	state, order, now := &h.salvage, h.table.GetSalvage(h.reactor.Self), h.reactor.GetNow()
+	isRevoked := h.table.IsRevoked(h.reactor.Self)
+	if order.Serial != state.serial {
+		state.serial, state.receiver, state.previousSentCount, state.nextCheckAt = order.Serial, order.Receiver, h.counters.SentCount, now
+	}
+	if now >= state.nextCheckAt || !isRevoked {
+		state.nextCheckAt = now + retainedCheckInterval
+		for _, b := range h.inventory.batches {
+			h.requestCheck(b, 0)
 		}
-		if now >= state.nextCheckAt {
-			state.nextCheckAt = now + retainedCheckInterval
-			for _, b := range h.inventory.batches {
-				h.requestCheck(b, 0)
-			}
-		}
-		if order.Receiver != 0 {
-			h.reactor.Notify(order.Receiver, h.createSalvageReport())
-		}
-	})
+	}
+	if !isRevoked {
+		return
+	}
+	state.timer.Reset(salvageReportInterval)
+	if order.Receiver != 0 {
+		h.reactor.Notify(order.Receiver, h.createSalvageReport())
+	}
 }
 
 // maySend reports whether the peer is not revoked, or is being salvaged.
@@ -81,7 +86,7 @@ func (h *Holder) createSalvageReport() *protocol.SalvageReport {
 
 // registerSalvageHandlers must follow the registration of the handler of Offer.
 func (h *Holder) registerSalvageHandlers() {
-	h.salvage.reports = map[protocol.PeerID]*protocol.SalvageReport{}
+	h.salvage.reports, h.salvage.timer = map[protocol.PeerID]*protocol.SalvageReport{}, h.reactor.NewTimer(h.tickRevocation)
 	reactor.Intercept(h.reactor, func(request reactor.Request, offer *protocol.Offer, next func(reactor.Request, *protocol.Offer)) {
 		if denial := h.table.AuthorizeTransfer(request.Caller, h.reactor.Self); denial != nil {
 			request.Reply(denial)

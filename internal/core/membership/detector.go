@@ -68,14 +68,13 @@ func (d *detector) listSuccessors() (successors []protocol.PeerID) {
 }
 
 func (d *detector) runRound() {
-	if d.successor = 0; !d.isRevoked() {
-		d.findSuccessor(d.listSuccessors(), 0, len(d.deferrals)+1)
-	}
+	d.successor = 0
+	d.findSuccessor(d.listSuccessors(), 0, len(d.deferrals)+1)
 }
 
 // findSuccessor pings windowSize candidates after the first failedCount, and then further ones until one answers.
 func (d *detector) findSuccessor(candidates []protocol.PeerID, failedCount, windowSize int) {
-	if len(d.chooseHelpers()) == 0 {
+	if len(d.chooseHelpers()) == 0 || d.isRevoked() {
 		d.timer.Reset(d.reactor.AddJitter(minProbeInterval))
 		return
 	}

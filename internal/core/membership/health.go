@@ -107,10 +107,11 @@ func (h *Health) probeDisk() {
 }
 
 func (h *Health) scheduleDialCheck() {
-	if h.isRevoked() {
-		return
-	}
 	h.reactor.RunAfter(h.reactor.AddJitter(checkInterval), func() {
+		if h.isRevoked() {
+			h.scheduleDialCheck() // The revocation may become void.
+			return
+		}
 		// One dial suffices while all is well. The last pass excludes a split that ended between a dial and its ping.
 		h.dialTargets(h.listDialTargets(1), func([]protocol.PeerID, error) {
 			h.dialTargets(h.listDialTargets(dialTargetCount), func(responders []protocol.PeerID, _ error) {

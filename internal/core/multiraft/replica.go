@@ -124,7 +124,7 @@ func (r *Replica) stopRaft() {
 // IsActive reports whether the replica may exchange Raft messages and answer requests.
 func (r *Replica) IsActive() bool {
 	generation := r.host.table.GetRoute(r.group).Position.GetGeneration()
-	return r.node != nil && !r.host.writer.isStalled() && !r.isForked() &&
+	return r.node != nil && !r.host.writer.isStalled() && !r.host.isRevoked() && !r.isForked() &&
 		(r.ledger == nil || generation <= r.ledger.GetApplied().GetGeneration())
 }
 

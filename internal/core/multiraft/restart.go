@@ -57,7 +57,7 @@ type pollTally struct {
 func (r *Replica) beginRestartCheck() { r.schedulePoll(0) }
 
 func (r *Replica) schedulePoll(delay time.Duration) {
-	if r.poll == nil && !r.isDeleted {
+	if r.poll == nil && !r.isDeleted && !r.host.isRevoked() {
 		r.pollTimer.RunWithin(r.host.reactor.AddJitter(delay))
 	}
 }

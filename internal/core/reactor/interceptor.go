@@ -1,6 +1,7 @@
 package reactor
 
 import (
+	"maps"
 	"reflect"
 
 	"custody/internal/protocol"
@@ -13,11 +14,15 @@ func Intercept[Message protocol.Message](r *Reactor, interceptor func(request Re
 	Handle(r, func(request Request, message Message) { interceptor(request, message, next) })
 }
 
-// RefuseRequests replaces every registered handler by one that replies with refusal.
-func (r *Reactor) RefuseRequests(refusal *protocol.Error) {
+// RefuseRequests replaces each registered handler, except that of the type of exempt, by one that replies with refusal.
+func (r *Reactor) RefuseRequests(refusal *protocol.Error, exempt protocol.Message) (restoreHandlers func()) {
+	original := maps.Clone(r.handlers)
 	for messageType := range r.handlers {
-		r.handlers[messageType] = func(request Request, _ protocol.Message) { request.Reply(refusal) }
+		if messageType != reflect.TypeOf(exempt) {
+			r.handlers[messageType] = func(request Request, _ protocol.Message) { request.Reply(refusal) }
+		}
 	}
+	return func() { maps.Copy(r.handlers, original) }
 }
 
 // MapReply returns a Request that sends the result of convert instead of its reply.

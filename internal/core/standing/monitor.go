@@ -72,6 +72,7 @@ type Monitor struct {
 	isResuming   bool
 
 	proxiedCount int
+	withdrawal   *withdrawal // Nil unless this peer is revoked.
 
 	// Until unverifiedUntil, the peer does not count as connected for a client.
 	unverifiedUntil reactor.Instant
@@ -241,21 +242,14 @@ func (m *Monitor) continueCheck() {
 
 // askPeer merges what the peer knows about this one and its groups. It passes the reply to done, or nil.
 func (m *Monitor) askPeer(peer protocol.PeerID, done func(protocol.Message)) {
-	reactor.CallInBackground(m.reactor, peer, &protocol.GetView{}, callTimeout, func(reply protocol.Message, _ error) {
+	reactor.CallInBackground(m.reactor, peer, m.createViewRequest(), callTimeout, func(reply protocol.Message, _ error) {
 		switch reply := reply.(type) {
 		case *protocol.View:
+			m.exchangeOrders(peer)
 			m.fetchNewerRoutes(peer, reply, done)
 			return
 		case *protocol.Revocation:
-			if reply.IsProxy {
-				m.table.PreferContact(peer) // The revocation makes this peer erase most addresses.
-			}
-			m.table.MergeContacts(reply.Contacts)
-			for _, order := range reply.Orders {
-				if _, err := m.table.MergeOrder(order); err != nil {
-					m.reactor.Logger.Warn("a peer sent an invalid order", "remote_id", peer, "error", err)
-				}
-			}
+			m.mergeRevocation(peer, reply)
 		}
 		done(reply)
 	})
@@ -295,7 +289,8 @@ func (m *Monitor) recordReply(peer protocol.PeerID, reply protocol.Message, aske
 			m.lastDuration = m.reactor.GetNow() - askedAt
 		}
 	case *protocol.Revocation:
-		if reply.IsProxy {
+		// A peer that has not yet heard that the revocation is void still answers with it.
+		if reply.IsProxy && m.isRevoked() {
 			round.proxies = append(round.proxies, peer)
 			m.router.SetProxies(round.proxies)
 		}
@@ -332,18 +327,4 @@ func (m *Monitor) finishCheck() {
 	}
 	m.releaseRequests()
 	m.resolveConfirmations()
-}
-
-func (m *Monitor) isRevoked() bool { return m.table.IsRevoked(m.reactor.Self) }
-
-// BeginRevocation makes a revoked peer refuse every request, except that it tells others of their own revocations.
-func (m *Monitor) BeginRevocation() {
-	m.reactor.RefuseRequests(m.newRevokedError())
-	reactor.Handle(m.reactor, m.handleGetView)
-	m.retryCount = 0
-	m.startCheck()
-}
-
-func (m *Monitor) newRevokedError() *protocol.Error {
-	return protocol.NewError(protocol.CodeUnreachable, "peer %s is revoked", m.reactor.Self)
 }

@@ -27,7 +27,7 @@ func (m *Monitor) handleGetView(request reactor.Request, query *protocol.GetView
 func (m *Monitor) sendView(request reactor.Request, query *protocol.GetView, isConnected bool) {
 	switch caller := request.Caller; {
 	case caller.IsRestricted():
-		request.Reply(m.getRevocation(caller))
+		request.Reply(m.getRevocation(caller, query))
 	case m.isRevoked():
 		request.Reply(m.newRevokedError())
 	default:
@@ -39,18 +39,6 @@ func (m *Monitor) sendView(request reactor.Request, query *protocol.GetView, isC
 		view.IsConnected = isConnected && (caller.Role == protocol.RolePeer || !m.isUnverified())
 		request.Reply(view)
 	}
-}
-
-func (m *Monitor) getRevocation(caller protocol.Caller) protocol.Message {
-	order, isRevoked := m.table.GetRevocation(caller.ID)
-	if caller.Role != protocol.RolePeer || !isRevoked {
-		return protocol.NewStandingDenial(caller)
-	}
-	revocation := &protocol.Revocation{Orders: []protocol.SignedOrder{order}, IsProxy: !m.isRevoked()}
-	if salvage := m.table.GetSalvage(caller.ID); salvage.Serial != 0 {
-		revocation.Orders, revocation.Contacts = append(revocation.Orders, salvage.Order), m.table.AppendContacts(nil, salvage.Receiver)
-	}
-	return revocation
 }
 
 func (m *Monitor) interceptGroupRequest(request reactor.Request, message *protocol.GroupRequest, next func(reactor.Request, *protocol.GroupRequest)) {

@@ -1,9 +1,15 @@
 package witness
 
-import "custody/internal/protocol"
+import (
+	"custody/internal/core/multiraft"
+	"custody/internal/protocol"
+)
 
-// BeginRevocation deletes the replicas of a revoked peer. No group and no recovery would ever use them.
-func (s *Service) BeginRevocation() { s.host.DeleteReplicas() }
+// SuspendReplicas ends the leaderships of a revoked peer, and returns the host of its replicas.
+func (s *Service) SuspendReplicas() *multiraft.Host {
+	s.host.ResignLeaderships()
+	return s.host
+}
 
 // retainLastCopies keeps the last copy of a version whose recognized holder is revoked. That holder may never
 // report anything, so the leader records its copy as missing, after which the ledger calls the other one a spare.

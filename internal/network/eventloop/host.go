@@ -35,6 +35,7 @@ type Host struct {
 	addressOverrides         map[protocol.PeerID]string
 	remoteAddress            netip.AddrPort
 	isRevocationCheckPending bool
+	wasRevoked               bool // This process, as of the last such check.
 
 	// cachedRecords has results of getRecord. Only events modify it, so it never lags behind the table.
 	cachedRecords map[protocol.PeerID]protocol.PeerRecord
@@ -59,6 +60,7 @@ func NewHost(config HostConfig) *Host {
 		newTimer = newKernelTimer
 	}
 	h.Loop = newLoop(config.Identity.ID, h.Endpoint, logger, newTimer)
+	h.wasRevoked = config.Table.IsRevoked(config.Identity.ID)
 	config.Table.Observe(h.handleChange)
 	return h
 }
@@ -151,6 +153,12 @@ func (h *Host) handleChange(change directory.Change) {
 		h.Reactor.Defer(func() {
 			h.isRevocationCheckPending = false
 			h.Endpoint.CloseRevoked(h.table.IsCallerRevoked)
+			isRevoked := h.table.IsRevoked(h.Reactor.Self)
+			if h.wasRevoked && !isRevoked {
+				// A peer of an earlier release keeps restricting a connection after the revocation has become void.
+				h.Endpoint.DrainConnections()
+			}
+			h.wasRevoked = isRevoked
 		})
 	}
 }

@@ -136,12 +136,16 @@ func New(config Config) *Endpoint {
 }
 
 // CloseRevoked closes every connection whose remote side satisfies isRevoked, which must not call the Endpoint.
-// It keeps those that began with protocol.StandingRevoked.
+// A connection that began with protocol.StandingRevoked is instead closed once that revocation is void.
 func (e *Endpoint) CloseRevoked(isRevoked func(protocol.Caller) bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for c := range e.connections {
-		if c.remote.Standing != protocol.StandingRevoked && isRevoked(c.remote.Caller) {
+		switch wasRevoked := c.remote.Standing == protocol.StandingRevoked; {
+		case wasRevoked == isRevoked(c.remote.Caller):
+		case wasRevoked:
+			c.closeLocked(errClosed)
+		default:
 			c.closeLocked(newRevokedError(c.remote.ID))
 		}
 	}

@@ -127,12 +127,12 @@ func TestRevokeDoesNotMistakeAnUnlistedAdministratorForRevoked(t *testing.T) {
 	cluster.RunCommand("revoke", unlisted).ExpectExitCode(0)
 }
 
-func TestKnownIssueVoidRevocationKeepsAPeerOutOfService(t *testing.T) {
+func TestPeerReturnsToServiceOnceItsRevocationIsVoid(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1, PausesRotation: true})
 	documents := testcluster.GenerateDocuments("papers", 40, 2000)
 	cluster.PutDocuments(documents)
-	source, held := harness.FindLargestHolder(cluster, documents)
+	source, _ := harness.FindLargestHolder(cluster, documents)
 	others := slices.DeleteFunc(harness.ListNonWitnesses(cluster), func(peer *testcluster.Peer) bool { return peer == source })
 	neighbor, nearSide := others[0], append(cluster.GetWitnesses(0), others[1:]...)
 	deputy, cacheDirectory := harness.InviteProfile(t, cluster, "admin"), t.TempDir()
@@ -166,13 +166,8 @@ func TestKnownIssueVoidRevocationKeepsAPeerOutOfService(t *testing.T) {
 	})
 
 	harness.ExpectOutputText(t, cluster.RunCommand("salvage", source.ID.String()).ExpectExitCode(2).Stderr, "is not revoked")
-	var violation error
-	if output := cluster.RunCommand("get", held[0], filepath.Join(t.TempDir(), "document"), "--timeout", "10s"); output.ExitCode != 0 {
-		harness.ExpectOutputText(t, output.ExpectExitCode(4).Stderr, "peer "+source.ID.String()+" is revoked")
-		violation = errors.New(output.Stderr)
-	}
-	cluster.RunCommand("revoke", "--force", source.ID.String()).ExpectExitCode(0)
-	cluster.RunCommand("salvage", source.ID.String()).ExpectExitCode(0)
+	waitForAcceptingPeers(cluster, []*testcluster.Peer{source})
 	cluster.ExpectDocuments(documents)
-	testassert.ExpectKnownIssue(t, violation)
+	harness.RunOnPeerDirectory(cluster, source, "danger", "--wait").ExpectExitCode(0)
+	cluster.ExpectDocuments(documents)
 }
