@@ -33,6 +33,11 @@ linters:
             - {pkg: context, desc: the core is single-threaded}
             - {pkg: runtime, desc: the core is deterministic}
             - {pkg: crypto/rand, desc: use Reactor.Random}
+        multiraft:
+          files: ["**/internal/core/multiraft/**", "!$test"]
+          list-mode: lax
+          deny:
+            - {pkg: custody/internal/core/ledger, desc: use the interfaces of package statemachine}
         raft:
           files: ["!**/internal/core/multiraft/**", "!**/test/**"]
           list-mode: lax

@@ -1,5 +1,5 @@
 /*
- * The restart check of one group (internal/core/multiraft/restart.go and trust.go).
+ * The restart check of one group (internal/core/multiraft/restart and trust.go).
  *
  * Replica 0 leads term 1, and may append two entries. Any other replica may campaign for term 2, whose leader
  * appends nothing. A log is therefore its length. Votes and acknowledgements stay in flight for any time.

@@ -2,16 +2,16 @@ package simulator
 
 var multiraftMutations = []mutation{
 	{
-		name: "sleeping witness is not awaited", file: "core/multiraft/bootstrap.go", tests: "SleepingWitnessSeeds",
+		name: "sleeping witness is not awaited", file: "core/witness/bootstrap.go", tests: "SleepingWitnessSeeds",
 		original: "AwaitWitnesses(request.AwaitedWitnesses)", replacement: "AwaitWitnesses(nil)",
 	},
 	{
 		name: "last commit index never written", file: "core/multiraft/replica.go", tests: "CombinedRecoveryFaultSeeds",
-		original: "r.ledger.GetLastOutcome().GetIndex() > r.writtenCommit", replacement: "false",
+		original: "r.machine.GetLastOutcome().GetIndex() > r.writtenCommit", replacement: "false",
 	},
 	{
-		name: "four rebooted voters resume without the fifth", file: "core/multiraft/restart.go", tests: "WaitForOneLateWitnessOfFive",
-		original: "case len(tally.silentPeers) > 0,", replacement: "case len(tally.silentPeers) > round.newest.CountVoters()/5,",
+		name: "four rebooted voters resume without the fifth", file: "core/multiraft/restart/decision.go", tests: "WaitForOneLateWitnessOfFive",
+		original: "case len(retained.silentPeers) > 0:", replacement: "case len(retained.silentPeers) > poll.newest.CountVoters()/5:",
 	},
 	{
 		name: "foreign copy stops no group", file: "core/multiraft/foreign_copies.go", tests: "CopyThatRestoredWitnesses",
@@ -23,7 +23,7 @@ var multiraftMutations = []mutation{
 	},
 	{
 		name: "quorum read counts a rolled-back replica", file: "core/multiraft/unapplied.go", tests: "RolledBackReplicaDoesNotConfirm",
-		original: "tail.isBehind(r.floor) || ", replacement: "",
+		original: "r.mayLackEntries() || ", replacement: "",
 	},
 	{
 		name: "read without ReadIndex", file: "core/multiraft/read_index.go", tests: "DeposedLeaderDoesNot",
@@ -34,8 +34,8 @@ var multiraftMutations = []mutation{
 		original: "r.submitWrite(write, message.GetResponses())", replacement: "r.submitWrite(write, nil)\nr.deliverResponses(message.GetResponses())",
 	},
 	{
-		name: "no restart check", file: "core/multiraft/restart.go", tests: "RolledBack",
-		original: "r.schedulePoll(0)", replacement: "r.startRaft()",
+		name: "no restart check", file: "core/multiraft/poller.go", tests: "RolledBack",
+		original: "p.scheduleRound(0)", replacement: "p.replica.startRaft()",
 	},
 	{
 		name: "watermarks ignored", file: "core/multiraft/watermarks.go", tests: "RolledBack|AcrossRollback",
@@ -50,28 +50,28 @@ var multiraftMutations = []mutation{
 		original: "case known.Boot != mark.Boot &&", replacement: "case false &&",
 	},
 	{
-		name: "vote not forfeited after restart", file: "core/multiraft/restart.go", tests: "VoteInFlight",
-		original: "r.forfeitVote(max(round.highestTerm, r.highestPolledTerm))", replacement: "",
+		name: "vote not suppressed after restart", file: "core/multiraft/trust.go", tests: "VoteInFlight",
+		original: "r.suppressVote(decision.SuppressedTerm)", replacement: "",
 	},
 	{
-		name: "floor includes a learner that cannot campaign", file: "core/multiraft/restart.go", tests: "UnawarePromotedLearner",
+		name: "required log tail includes a learner that cannot campaign", file: "core/multiraft/restart/decision.go", tests: "UnawarePromotedLearner",
 		original: "!ownView.IsLearner", replacement: "(!ownView.IsLearner || true)",
 	},
 	{
-		name: "floor never lowered", file: "core/multiraft/restart.go", tests: "FloorFalls",
-		original: "r.isCheckingRestart() || floor.isBehind(r.floor)", replacement: "r.isCheckingRestart()",
+		name: "required log tail never lowered", file: "core/multiraft/restart/decision.go", tests: "FloorFalls",
+		original: " || required.IsBehind(check.requiredLogTail)", replacement: "",
 	},
 	{
-		name: "majority admits a rebooted replica", file: "core/multiraft/restart.go", tests: "RestoredWitnessWaits",
-		original: "case len(tally.silentPeers) > 0,", replacement: "case !tally.hasMajority,",
+		name: "majority admits a rebooted replica", file: "core/multiraft/restart/decision.go", tests: "RestoredWitnessWaits",
+		original: "case len(retained.silentPeers) > 0:", replacement: "case !retained.hasMajority:",
 	},
 	{
-		name: "floor forgets a silent voter", file: "core/multiraft/restart.go", tests: "FloorOutlasts",
-		original: "floor := tally.freshest", replacement: "floor := tally.freshest\nif r.node != nil && current.hasMajority {\nfloor = current.freshest\n}",
+		name: "required log tail forgets a silent voter", file: "core/multiraft/restart/decision.go", tests: "FloorOutlasts",
+		original: "required := retained.freshest", replacement: "required := retained.freshest\nif facts.Phase == PhaseRunning && current.hasMajority {\nrequired = current.freshest\n}",
 	},
 	{
-		name: "volatile watermark below the floor", file: "core/multiraft/trust.go", tests: "FloorOutlasts",
-		original: "if r.isTrusted && !r.isDeleted {", replacement: "if r.node != nil {",
+		name: "volatile watermark below the required log tail", file: "core/multiraft/trust.go", tests: "FloorOutlasts",
+		original: "if r.check.IsTrusted() && !r.isDeleted {", replacement: "if r.node != nil {",
 	},
 	{
 		name: "volatile watermark ignored", file: "core/multiraft/trust.go", tests: "RestoreWithoutReboot",
@@ -84,14 +84,14 @@ var multiraftMutations = []mutation{
 	},
 	{
 		name: "recovery applies uncommitted entries", file: "core/multiraft/superseded.go", tests: "DeposedLeaderIgnores",
-		original: "applyThrough(r.commit)", replacement: "applyThrough(r.getTail().index)",
+		original: "applyThrough(r.commit)", replacement: "applyThrough(r.getTail().Index)",
 	},
 	{
 		name: "unapplied delete ignored", file: "core/multiraft/superseded.go", tests: "SurvivorHasNotApplied",
-		original: "log.Entries = append(log.Entries, decoded)", replacement: "_ = decoded",
+		original: "commands = append(commands, getCommand(entry))", replacement: "_ = entry",
 	},
 	{
-		name: "replica of a damaged log votes", file: "core/multiraft/restart.go", tests: "DamagedLogs",
+		name: "replica of a damaged log votes", file: "core/multiraft/trust.go", tests: "DamagedLogs",
 		original: `replica.disqualifyReplica("the witness log is damaged")`, replacement: "_ = replica",
 	},
 	{

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"custody/internal/core/statemachine"
 	"custody/internal/protocol"
 )
 
@@ -36,7 +37,7 @@ func (e *SnapshotEncoder) EstimateSize() int {
 
 // BeginSnapshot returns an encoder of the current state. The caller must read its last part or cancel it,
 // and must not use it after BeginGeneration.
-func (l *Ledger) BeginSnapshot() *SnapshotEncoder {
+func (l *Ledger) BeginSnapshot() statemachine.SnapshotEncoder {
 	encoder := &SnapshotEncoder{
 		ledger: l, records: newRecordEncoder(), preserved: map[protocol.ObjectID]bool{},
 		pending: []byte{baseSnapshotVersion + byte(l.format)}, trailer: l.encodeWithoutRecords(),

@@ -15,7 +15,7 @@ import (
 func (f *fixture) beginPartialSnapshots() (verify func()) {
 	expected, encodings := f.EncodeSnapshot(), map[*SnapshotEncoder][]byte{}
 	for partCount := range min(max(f.GetObjectCount(), 1), 4) {
-		encoder := f.BeginSnapshot()
+		encoder := f.BeginSnapshot().(*SnapshotEncoder)
 		encoded := bytes.Clone(encoder.pending)
 		encoder.pending = nil
 		for range partCount {
@@ -46,7 +46,7 @@ func TestSnapshotInPartsIgnoresSeveralChangesToOneObject(t *testing.T) {
 	f := newFixture(t)
 	names := []string{"a", "b", "c", "d"}
 	handoff := f.prepareHandoff(peerB, 1, f.storeObjects(peerA, names...), names...)
-	expected, encoder := f.EncodeSnapshot(), f.BeginSnapshot()
+	expected, encoder := f.EncodeSnapshot(), f.BeginSnapshot().(*SnapshotEncoder)
 	f.commitObjects(peerB, handoff.Transfer, names...)
 	encoded, _ := encoder.AppendPart(nil, 1)
 	for _, name := range names {

@@ -3,7 +3,7 @@ package multiraft
 import (
 	"slices"
 
-	"custody/internal/core/ledger"
+	"custody/internal/core/statemachine"
 	"custody/internal/protocol"
 )
 
@@ -20,14 +20,14 @@ type checkpoint struct {
 
 type replicaImage struct {
 	replica *Replica
-	writes  []protocol.ReplicaWrite // Empty until the image has begun. The first has the snapshot.
-	encoder *ledger.SnapshotEncoder // Set while the snapshot is incomplete.
+	writes  []protocol.ReplicaWrite      // Empty until the image has begun. The first has the snapshot.
+	encoder statemachine.SnapshotEncoder // Set while the snapshot is incomplete.
 }
 
 func (h *Host) beginCheckpoint() *checkpoint {
 	c := &checkpoint{byReplica: map[*Replica]*replicaImage{}}
 	for _, replica := range h.ordered {
-		if replica.ledger != nil {
+		if replica.machine != nil {
 			c.addReplica(replica)
 		}
 	}
@@ -52,7 +52,8 @@ func (c *checkpoint) recordWrite(replica *Replica, write protocol.ReplicaWrite) 
 func (c *checkpoint) encodePart() bool {
 	for budget := checkpointPartSize; budget > 0 && c.encodedCount < len(c.images); {
 		image := c.images[c.encodedCount]
-		if budget -= image.encodePart(budget); image.encoder == nil {
+		budget -= image.encodePart(budget)
+		if image.encoder == nil {
 			c.encodedCount++
 		}
 	}
@@ -68,12 +69,13 @@ func (i *replicaImage) encodePart(budget int) (encodedSize int) {
 		return 0
 	}
 	if len(i.writes) == 0 {
-		i.writes, i.encoder = append(i.writes, i.replica.newWriteAfterSnapshot()), i.replica.ledger.BeginSnapshot()
+		i.writes, i.encoder = append(i.writes, i.replica.newWriteAfterSnapshot()), i.replica.machine.BeginSnapshot()
 		i.writes[0].Snapshot = make([]byte, 0, i.encoder.EstimateSize())
 	}
 	previous := i.writes[0].Snapshot
 	extended, isLast := i.encoder.AppendPart(previous, len(previous)+budget)
-	if i.writes[0].Snapshot = extended; isLast {
+	i.writes[0].Snapshot = extended
+	if isLast {
 		i.encoder = nil
 	}
 	return len(extended) - len(previous)

@@ -90,7 +90,7 @@ func TestLogRestoresEveryWriteThroughoutACheckpoint(t *testing.T) {
 		}
 		f.now += timing.PartInterval
 		f.reactor.Flush()
-		states, err := restoreStates(f.records)
+		states, err := restoreStates(f.records, ledger.Decoder{})
 		testassert.RequireNoError(t, err)
 		if f.rewriteCount > 0 && len(states) != len(f.ordered) {
 			t.Fatalf("the checkpoint has %d replicas, expected %d", len(states), len(f.ordered))

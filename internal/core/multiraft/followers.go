@@ -16,6 +16,8 @@ import (
 const (
 	// unreachableTimeout is how long a member may be unresponsive before it is replaced.
 	unreachableTimeout = 30 * time.Second
+	// restartGracePeriod postpones the replacement of a member that is polling, because its restart check may still admit it.
+	restartGracePeriod = 20 * time.Second
 	// A learner is promoted if it is at most maxLearnerLag entries behind the commit index, or at most maxLearnerDelay.
 	// A busy group commits more entries than that during one round trip.
 	maxLearnerLag    = 32

@@ -118,9 +118,9 @@ func (f fixture) replayRecord(t *testing.T) *ledger.Ledger {
 	}
 	record, err := os.ReadFile(f.recordPath)
 	testassert.RequireNoError(t, err)
-	states, err := restoreStates([][]byte{record})
+	states, err := restoreStates([][]byte{record}, ledger.Decoder{})
 	testassert.RequireNoError(t, err)
-	replayed := states[0].ledger
+	replayed := states[0].machine.(*ledger.Ledger)
 	replayed.ResetLogHistory() // The releases of the fixtures have none.
 	if isAdded {
 		testassert.RequireNoError(t, os.WriteFile(f.ledgerPath, replayed.EncodeSnapshot(), 0o644))

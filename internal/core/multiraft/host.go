@@ -1,9 +1,9 @@
-// Package multiraft replicates the ledgers of the groups in which a peer is a witness.
+// Package multiraft replicates the state machines of the groups in which a peer is a witness.
 //
-// Each Replica is an etcd Raft RawNode and a ledger. All replicas of a Host share one
-// tick and one log, so one fsync serves them all. The package includes the restart check
-// and snapshots, and no Raft type appears in its API. It has no policy: package witness
-// decides what a Leader proposes and which peers are members.
+// Each Replica is an etcd Raft RawNode and a statemachine.StateMachine. All replicas of a Host
+// share one tick and one log, so one fsync serves them all. Commands are opaque bytes here, and no Raft
+// type appears in the API. Package restart decides when a restarted replica resumes, and package witness
+// what a Leader proposes and which peers are members.
 package multiraft
 
 import (
@@ -11,6 +11,7 @@ import (
 
 	"custody/internal/core/directory"
 	"custody/internal/core/reactor"
+	"custody/internal/core/statemachine"
 	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
@@ -23,6 +24,7 @@ type Config struct {
 	Table   *directory.Table
 	Log     Log
 	Records [][]byte
+	Decoder statemachine.Decoder
 	// VolatileWatermarks lets a replica trust its disk after a restart of the process.
 	VolatileWatermarks WatermarkStore
 	// BeginLeadership runs when a replica wins an election, and returns the observer of that term.
@@ -36,6 +38,7 @@ type Host struct {
 	reactor *reactor.Reactor
 	table   *directory.Table
 	writer  *logWriter
+	decoder statemachine.Decoder
 
 	volatileWatermarks WatermarkStore
 
@@ -78,21 +81,21 @@ type Status struct {
 func NewHost(config Config) (*Host, error) {
 	r, table := config.Reactor, config.Table
 	h := &Host{
-		reactor: r, table: table, volatileWatermarks: config.VolatileWatermarks,
+		reactor: r, table: table, decoder: config.Decoder, volatileWatermarks: config.VolatileWatermarks,
 		replicas: map[protocol.GroupID]*Replica{}, monitored: map[protocol.GroupID]watermarkSet{},
 		monitoredByMembers: map[protocol.GroupID]watermarkSet{},
 		beginLeadership:    config.BeginLeadership, handleLeaderChange: config.HandleLeaderChange,
 	}
 	h.tickTimer = r.NewTimer(h.tickReplicas)
 	h.writer = newLogWriter(r, config.Log, config.Records, h.beginCheckpoint)
-	states, err := restoreStates(config.Records)
+	states, err := restoreStates(config.Records, config.Decoder)
 	if err != nil {
 		return nil, err
 	}
 	for _, state := range states {
 		restored := h.addReplica(state)
 		table.MergeRoute(restored.getRoute())
-		restored.beginRestartCheck()
+		restored.poller.beginRestartCheck()
 	}
 	if slices.ContainsFunc(config.Records, func(record []byte) bool { return record == nil }) {
 		h.disqualifyAllReplicas()
@@ -124,7 +127,7 @@ func (h *Host) GetStatus() Status {
 		}
 		if replica.isDisqualified || replica.isForked() {
 			status.DisqualifiedCount++
-		} else if !replica.isTrusted {
+		} else if !replica.check.IsTrusted() {
 			status.UntrustedCount++
 		}
 		if awaited := replica.listAwaitedPeers(); len(awaited) > 0 {
@@ -174,11 +177,11 @@ func (h *Host) addReplica(state *replicaState) *Replica {
 // deleteReplica stops a replica and removes it from the disk at the next checkpoint.
 func (h *Host) deleteReplica(deleted *Replica) {
 	deleted.stopRaft()
-	deleted.pollTimer.Stop()
+	deleted.poller.timer.Stop()
 	deleted.isDeleted = true
 	delete(h.replicas, deleted.group)
 	h.ordered = slices.DeleteFunc(slices.Clone(h.ordered), func(replica *Replica) bool { return replica == deleted })
-	if deleted.ledger != nil {
+	if deleted.machine != nil {
 		h.writer.scheduleCheckpoint(len(h.ordered) == 0)
 	}
 }
@@ -218,7 +221,7 @@ func (h *Host) processReadies() {
 
 func (h *Host) handleDisconnect(peer protocol.PeerID) {
 	for _, replica := range h.ordered {
-		replica.handleDisconnect(peer)
+		replica.election.handleDisconnect(peer)
 	}
 }
 
@@ -237,7 +240,7 @@ func (h *Host) IsLogStalled() bool { return h.writer.isStalled() }
 
 // GetReplica returns the replica of a group, or nil if there is none or it has not received its first snapshot.
 func (h *Host) GetReplica(group protocol.GroupID) *Replica {
-	if replica := h.replicas[group]; replica != nil && replica.ledger != nil {
+	if replica := h.replicas[group]; replica != nil && replica.machine != nil {
 		return replica
 	}
 	return nil
@@ -251,7 +254,7 @@ func (h *Host) CreateReplica(group protocol.GroupID, recruiter protocol.PeerID) 
 	}
 	created := h.addReplica(newReplicaState(group, NewReplicaID(h.reactor.Random)))
 	created.recruiter = recruiter
-	created.isTrusted = true
+	created.check.TrustDisk()
 	created.startRaft()
 	return created.id
 }

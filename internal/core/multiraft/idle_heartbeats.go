@@ -70,7 +70,7 @@ func (l *Leader) coalesceHeartbeat(peer protocol.PeerID, heartbeat *raftpb.Messa
 	}
 	isRepeated := target.heartbeatCommit == heartbeat.GetCommit()
 	target.heartbeatCommit = heartbeat.GetCommit()
-	if !isRepeated || len(heartbeat.GetContext()) > 0 || heartbeat.GetCommit() != r.getTail().index || target.watermarkDigest != r.hashOwnWatermarks() {
+	if !isRepeated || len(heartbeat.GetContext()) > 0 || heartbeat.GetCommit() != r.getTail().Index || target.watermarkDigest != r.hashOwnWatermarks() {
 		return false
 	}
 	index := slices.IndexFunc(h.unsentRounds, func(round *idleRound) bool { return round.peer == peer })
@@ -117,7 +117,7 @@ func (h *Host) handleIdleRound(peer protocol.PeerID, batch *protocol.RaftBatch) 
 		return
 	}
 	for _, r := range followers {
-		r.recordLeaderMessage(r.leader)
+		r.election.recordLeaderMessage(r.leader)
 	}
 	h.reactor.Notify(peer, &protocol.RaftBatch{AcceptedDigest: batch.IdleDigest})
 	if len(followers) == len(h.ordered) {

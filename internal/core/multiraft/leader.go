@@ -1,15 +1,13 @@
 package multiraft
 
 import (
-	"crypto/sha256"
 	"maps"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"custody/internal/core/ledger"
 	"custody/internal/core/reactor"
+	"custody/internal/core/statemachine"
 	"custody/internal/protocol"
 )
 
@@ -17,23 +15,22 @@ import (
 type LeaderObserver interface {
 	// HandleTick runs every timing.TickInterval.
 	HandleTick()
-	// HandleApplied runs after each entry is applied to the ledger.
+	// HandleApplied runs after each entry is applied to the state machine.
 	HandleApplied(isConfigurationChange bool)
 	// HandleStepDown runs once, last. err is the reply for the requests that still wait.
 	HandleStepDown(err *protocol.Error)
 }
 
 // Leader is the volatile state of a replica during one term as leader.
-// Once IsCurrent is false, only the ledger may be read, and ProposeCommand replies with an error.
+// Once IsCurrent is false, only the state machine may be read.
 type Leader struct {
 	replica  *Replica
 	reactor  *reactor.Reactor
 	term     uint64
 	observer LeaderObserver
 
-	proposals      map[uint64]*proposal
-	proposalsByKey map[proposalKey]*proposal
-	deleteCount    int // Of proposals.
+	// Proposals are numbered from a random start, so that an entry of another term is not taken for one of this term.
+	proposals      map[uint64]func(reply protocol.Message) // The callbacks of the unapplied ones.
 	lastProposal   uint64
 	lastApplied    uint64 // The last proposal of this term that has been applied.
 	inheritedIndex uint64 // Of the last entry of an earlier term.
@@ -45,27 +42,12 @@ type Leader struct {
 	reportedWatermarks []protocol.Watermark
 }
 
-// proposalKey identifies a command and its repetitions.
-type proposalKey struct {
-	caller protocol.Caller
-	digest [sha256.Size]byte
-}
-
-// proposal is an unapplied command, and the requests that wait for it.
-type proposal struct {
-	key        proposalKey
-	deletion   *protocol.Delete // Nil for any other command.
-	proposedAt reactor.Instant
-	replies    []func(protocol.Message)
-}
-
 func newLeader(r *Replica, term uint64) *Leader {
-	l := &Leader{
-		replica: r, reactor: r.host.reactor, term: term, lastChangeIndex: r.getTail().index, inheritedIndex: r.getTail().index,
-		proposals: map[uint64]*proposal{}, proposalsByKey: map[proposalKey]*proposal{}, lastProposal: r.host.reactor.Random.Uint64() >> 1,
+	return &Leader{
+		replica: r, reactor: r.host.reactor, term: term, lastChangeIndex: r.getTail().Index, inheritedIndex: r.getTail().Index,
+		proposals: map[uint64]func(protocol.Message){}, lastProposal: r.host.reactor.Random.Uint64() >> 1,
 		followers: map[protocol.ReplicaID]*followerState{},
 	}
-	return l
 }
 
 // IsCurrent reports whether the term as leader still lasts. A callback must check it first.
@@ -77,8 +59,8 @@ func (l *Leader) GetTerm() uint64 { return l.term }
 // GetReplicaID returns the ID of the leader's replica.
 func (l *Leader) GetReplicaID() protocol.ReplicaID { return l.replica.id }
 
-// GetLedger returns the applied state, which may be stale unless ConfirmRead has confirmed it.
-func (l *Leader) GetLedger() *ledger.Ledger { return l.replica.ledger }
+// GetStateMachine returns the applied state, which may be stale unless ConfirmRead has confirmed it.
+func (l *Leader) GetStateMachine() statemachine.StateMachine { return l.replica.machine }
 
 // GetRoute returns the applied configuration.
 func (l *Leader) GetRoute() protocol.Route { return l.replica.getRoute() }
@@ -98,96 +80,44 @@ func (l *Leader) failRequests() {
 	l.observer.HandleStepDown(err)
 }
 
-// ProposeCommand appends a command to the log, unless limit proposals are waiting, and replies once it is applied.
-// A repetition shares the entry of an unapplied command, or a slow commit would cause further entries and slow down the rest.
-func (l *Leader) ProposeCommand(caller protocol.Caller, command protocol.Command, limit int, reply func(protocol.Message)) {
-	if err := l.appendCommand(caller, command, limit, reply); err != nil {
-		reply(err)
-	}
-}
-
-func (l *Leader) appendCommand(caller protocol.Caller, command protocol.Command, limit int, reply func(protocol.Message)) *protocol.Error {
-	if !l.IsCurrent() {
-		return protocol.NewError(protocol.CodeNoMajority, "witness %s is no longer the leader", l.reactor.Self)
-	}
-	if err := protocol.CheckFormat(command, l.GetLedger().GetFormat()); err != nil {
-		return err
-	}
-	key := proposalKey{caller, sha256.Sum256(protocol.Encode(&protocol.Operation{Message: command}))}
-	if pending := l.proposalsByKey[key]; pending != nil && len(pending.replies) < limit {
-		pending.replies = append(pending.replies, reply)
-		return nil
-	} else if pending != nil || l.countCompetingProposals(command) >= limit {
-		return protocol.NewError(protocol.CodeOverloaded, "group %d has %d uncommitted commands", l.replica.group, len(l.proposals))
-	}
-	deletion, _ := command.(*protocol.Delete)
-	if deletion != nil && l.mayHaveUnappliedKey(deletion) {
-		return protocol.NewError(protocol.CodeOverloaded, "group %d may have an uncommitted delete with the same key", l.replica.group)
-	}
+// Propose appends the command that encode returns for the next proposal number. It requires IsCurrent. Unless it
+// returns an error, done runs once: with the state machine's reply, or with an Error if the term ends first.
+func (l *Leader) Propose(encode func(proposal uint64) []byte, done func(reply protocol.Message)) *protocol.Error {
 	l.lastProposal++
-	encoded := protocol.Encode(&protocol.LogEntry{
-		Proposal: l.lastProposal, Caller: caller, Time: l.reactor.Clock.GetWallTime(), Command: protocol.Operation{Message: command},
-	})
-	if len(encoded) > protocol.MaxCommandSize {
-		return protocol.NewError(protocol.CodeInvalid, "command has %d bytes, expected at most %d", len(encoded), protocol.MaxCommandSize)
+	command := encode(l.lastProposal)
+	if len(command) > protocol.MaxCommandSize {
+		return protocol.NewError(protocol.CodeInvalid, "command has %d bytes, expected at most %d", len(command), protocol.MaxCommandSize)
 	}
-	if err := l.replica.node.Propose(encoded); err != nil {
+	if err := l.replica.node.Propose(command); err != nil {
 		return protocol.NewError(protocol.CodeOverloaded, "group %d: %v", l.replica.group, err)
 	}
-	added := &proposal{key: key, proposedAt: l.reactor.GetNow(), replies: []func(protocol.Message){reply}}
-	if added.deletion = deletion; deletion != nil {
-		l.deleteCount++
-	}
-	l.proposals[l.lastProposal], l.proposalsByKey[key] = added, added
+	l.proposals[l.lastProposal] = done
 	l.replica.host.markDirty(l.replica)
 	return nil
 }
 
-// mayHaveUnappliedKey reports whether an unapplied entry may have another request ID of the key of deletion.
-// Ledger.FindKeyedDelete cannot see such an entry, so both would apply.
-func (l *Leader) mayHaveUnappliedKey(deletion *protocol.Delete) bool {
-	if deletion.FirstRequest == (protocol.RequestID{}) {
-		return false
-	}
-	for _, pending := range l.proposals {
-		if other := pending.deletion; other != nil && other.FirstRequest == deletion.FirstRequest && other.Token.Request != deletion.Token.Request {
-			return true
-		}
-	}
-	return l.replica.getAppliedIndex() < l.inheritedIndex
-}
-
-// countCompetingProposals omits the deletes for a new transfer, whose limit is lower than theirs.
-func (l *Leader) countCompetingProposals(command protocol.Command) int {
-	switch command.(type) {
-	case *protocol.PrepareHandoff, *protocol.PrepareStore:
-		return len(l.proposals) - l.deleteCount
-	default:
-		return len(l.proposals)
+func (l *Leader) finishProposal(number uint64, reply protocol.Message) {
+	if done := l.proposals[number]; done != nil {
+		delete(l.proposals, number)
+		done(reply)
 	}
 }
 
-// HasProposalOlderThan reports whether a command has waited longer than age for its commit.
-func (l *Leader) HasProposalOlderThan(age time.Duration) bool {
-	for _, pending := range l.proposals {
-		if l.reactor.GetNow()-pending.proposedAt > age {
-			return true
-		}
-	}
-	return false
+// HasAppliedEarlierTerms reports whether the state machine reflects every entry that an earlier leader has appended.
+func (l *Leader) HasAppliedEarlierTerms() bool {
+	return l.replica.getAppliedIndex() >= l.inheritedIndex
 }
 
-func (l *Leader) finishProposal(id uint64, outcome protocol.Message) {
-	if pending := l.proposals[id]; pending != nil {
-		delete(l.proposals, id)
-		delete(l.proposalsByKey, pending.key)
-		if pending.deletion != nil {
-			l.deleteCount--
-		}
-		for _, reply := range pending.replies {
-			reply(outcome)
-		}
-	}
+// GetFirstRetainedIndex returns the index of the oldest entry that the leader still has in memory.
+func (l *Leader) GetFirstRetainedIndex() uint64 {
+	index, err := l.replica.entries.FirstIndex()
+	assertNoError(err)
+	return index
+}
+
+// GetCommand returns the command of an entry from GetFirstRetainedIndex to the applied index. It is empty if the entry has none.
+func (l *Leader) GetCommand(index uint64) []byte {
+	return getCommand(l.replica.getEntries(index, index)[0])
 }
 
 func (l *Leader) recordEntries(appended []*raftpb.Entry) {

@@ -53,11 +53,11 @@ func (r *Replica) findPeer(id protocol.ReplicaID) protocol.PeerID {
 // acceptsPeer reports whether a peer may send Raft messages and watermarks to this replica. Any peer can gossip a route,
 // so a peer that only the gossiped route lists is accepted only while the replica hears no other leader.
 func (r *Replica) acceptsPeer(peer protocol.PeerID) bool {
-	if r.getRoute().HasPeer(peer) || r.ledger == nil && peer == r.recruiter {
+	if r.getRoute().HasPeer(peer) || r.machine == nil && peer == r.recruiter {
 		return true
 	}
 	hasOtherLeader := r.leader != 0 && r.GetLeaderPeer() != peer && r.host.reactor.GetNow()-r.lastLeaderTime < timing.ElectionTimeout
-	return r.host.table.GetRoute(r.group).HasPeer(peer) && (r.ledger == nil || !hasOtherLeader)
+	return r.host.table.GetRoute(r.group).HasPeer(peer) && (r.machine == nil || !hasOtherLeader)
 }
 
 func newNonWitnessError(peer protocol.PeerID, group protocol.GroupID) *protocol.Error {
@@ -66,7 +66,7 @@ func newNonWitnessError(peer protocol.PeerID, group protocol.GroupID) *protocol.
 
 func (r *Replica) sendMessage(message *raftpb.Message) {
 	peer := r.findPeer(protocol.ReplicaID(message.GetTo()))
-	if peer == 0 || isVoteRequest(message) && r.getTail().isBehind(r.floor) {
+	if peer == 0 || isVoteRequest(message) && r.mayLackEntries() {
 		return
 	}
 	if message.GetType() == raftpb.MsgApp && r.leadership != nil && r.leadership.skipAppend(message) {
@@ -76,7 +76,7 @@ func (r *Replica) sendMessage(message *raftpb.Message) {
 		return
 	}
 	if isVoteRequest(message) {
-		r.scheduleElectionRetry()
+		r.election.scheduleRetry()
 	}
 	if message.GetType() == raftpb.MsgSnap {
 		if r.leadership != nil {
@@ -130,22 +130,22 @@ func (h *Host) handleRaftBatch(request reactor.Request, batch *protocol.RaftBatc
 func (r *Replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 	sender := protocol.ReplicaID(message.GetFrom())
 	if member, isKnown := r.getRoute().FindReplica(sender); isKnown && member.Peer != peer ||
-		!r.IsActive() || !isWellFormed(message) || sender == r.id {
+		!r.IsActive() || !isWellFormed(message, r.host.decoder) || sender == r.id {
 		return
 	}
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		candidate := logTail{term: message.GetLogTerm(), index: message.GetIndex()}
-		if r.ledger == nil || r.getTail().isBehind(r.floor) && candidate.isBehind(r.floor) {
+		candidate := logTail{Term: message.GetLogTerm(), Index: message.GetIndex()}
+		if r.machine == nil || r.mayLackEntries() && r.check.MayLackEntries(candidate) {
 			return
 		}
-		r.deposeOutdatedLeader(candidate.term)
-		r.expireLeaderLease()
-		if !candidate.isBehind(r.getTail()) {
-			r.scheduleElectionRetry()
+		r.deposeOutdatedLeader(candidate.Term)
+		r.election.expireLeaderLease()
+		if !candidate.IsBehind(r.getTail()) {
+			r.election.scheduleRetry()
 		}
 	case raftpb.MsgTimeoutNow:
-		if r.host.isStopping || r.getTail().isBehind(r.floor) {
+		if r.host.isStopping || r.mayLackEntries() {
 			return
 		}
 	case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:
@@ -153,11 +153,11 @@ func (r *Replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 			break
 		}
 		// A heartbeat's commit index never exceeds what this replica acknowledged.
-		if message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > r.getTail().index {
+		if message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > r.getTail().Index {
 			r.disqualifyReplica("the leader has an acknowledgement beyond the local log")
 			return
 		}
-		r.recordLeaderMessage(sender)
+		r.election.recordLeaderMessage(sender)
 	}
 	r.lastSender = protocol.Member{Peer: peer, Replica: sender}
 	if r.leadership != nil {

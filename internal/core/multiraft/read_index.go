@@ -32,7 +32,7 @@ type readQueue struct {
 	count       int
 }
 
-// ConfirmRead runs done with nil once the ledger reflects every entry committed before this call,
+// ConfirmRead runs done with nil once the state machine reflects every entry committed before this call,
 // or with an error if the term ends first or too many reads are waiting.
 func (l *Leader) ConfirmRead(done func(*protocol.Error)) {
 	if l.reads.count == maxWaitingReadCount {

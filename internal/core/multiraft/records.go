@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"custody/internal/core/ledger"
+	"custody/internal/core/statemachine"
 	"custody/internal/protocol"
 )
 
@@ -28,14 +28,14 @@ func (s *replicaState) newWrite(entries []*raftpb.Entry) protocol.ReplicaWrite {
 // newCompleteWrite returns a write from which restoreWrite rebuilds the whole replica.
 func (s *replicaState) newCompleteWrite() protocol.ReplicaWrite {
 	write := s.newWriteAfterSnapshot()
-	write.Snapshot = s.ledger.EncodeSnapshot()
+	write.Snapshot = s.machine.EncodeSnapshot()
 	return write
 }
 
 // newWriteAfterSnapshot returns a complete write that lacks only the snapshot of the applied state.
 func (s *replicaState) newWriteAfterSnapshot() protocol.ReplicaWrite {
 	applied := s.getAppliedIndex()
-	write := s.newWrite(s.getEntries(applied+1, s.getTail().index))
+	write := s.newWrite(s.getEntries(applied+1, s.getTail().Index))
 	write.SnapshotTerm = s.getTerm(applied)
 	return write
 }
@@ -46,7 +46,7 @@ func encodeRecord(writes ...protocol.ReplicaWrite) []byte {
 
 // restoreStates replays the records of a witness log, and applies the committed entries.
 // A nil record stands for lost ones. Each replica then keeps the writes before the first that it lost.
-func restoreStates(records [][]byte) ([]*replicaState, error) {
+func restoreStates(records [][]byte, decoder statemachine.Decoder) ([]*replicaState, error) {
 	followsGap := false
 	byGroup := map[protocol.GroupID]*replicaState{}
 	for index, encoded := range records {
@@ -68,7 +68,7 @@ func restoreStates(records [][]byte) ([]*replicaState, error) {
 				state = newReplicaState(write.Group, write.Replica)
 				byGroup[write.Group] = state
 			}
-			if err := state.restoreWrite(write); err != nil {
+			if err := state.restoreWrite(write, decoder); err != nil {
 				return nil, fmt.Errorf("witness log record %d, group %d: %w", index, write.Group, err)
 			}
 		}
@@ -80,22 +80,26 @@ func restoreStates(records [][]byte) ([]*replicaState, error) {
 	return states, nil
 }
 
-func (s *replicaState) restoreWrite(write protocol.ReplicaWrite) error {
+func (s *replicaState) restoreWrite(write protocol.ReplicaWrite, decoder statemachine.Decoder) error {
 	if len(write.Snapshot) > 0 {
-		restored, err := ledger.DecodeSnapshot(write.Snapshot)
+		snapshot := decoder.NewSnapshotDecoder()
+		if err := snapshot.DecodePart(write.Snapshot); err != nil {
+			return err
+		}
+		restored, err := snapshot.FinishMachine()
 		if err != nil {
 			return err
 		}
 		if restored.GetApplied().GetIndex() == 0 {
 			return fmt.Errorf("snapshot of replica %d has index 0", s.id)
 		}
-		s.installLedger(restored, write.SnapshotTerm)
+		s.installMachine(restored, write.SnapshotTerm)
 	}
-	if s.ledger == nil || s.id == 0 {
+	if s.machine == nil || s.id == 0 {
 		return fmt.Errorf("replica %d has no valid snapshot", s.id)
 	}
 	for _, entry := range write.Entries {
-		if last := s.getTail().index; entry.Index <= s.getAppliedIndex() || entry.Index > last+1 {
+		if last := s.getTail().Index; entry.Index <= s.getAppliedIndex() || entry.Index > last+1 {
 			return fmt.Errorf("entry %d does not follow applied index %d and last index %d", entry.Index, s.getAppliedIndex(), last)
 		}
 		assertNoError(s.entries.Append([]*raftpb.Entry{{
@@ -105,7 +109,7 @@ func (s *replicaState) restoreWrite(write protocol.ReplicaWrite) error {
 	s.term, s.vote, s.commit = write.Term, write.Vote, max(write.Commit, s.getAppliedIndex())
 	s.sequence, s.isDisqualified, s.watermarks = write.Sequence, write.IsRetired, write.Watermarks
 	s.acceptsRollbackEvidence = write.AcceptsRollbackEvidence
-	if last := s.getTail().index; s.commit > last {
+	if last := s.getTail().Index; s.commit > last {
 		return fmt.Errorf("commit index %d exceeds last index %d", s.commit, last)
 	}
 	return s.applyThrough(s.commit)

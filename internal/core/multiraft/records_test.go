@@ -24,11 +24,11 @@ func TestEachReplicaKeepsTheWritesBeforeItsFirstLostOne(t *testing.T) {
 		}
 	}
 	records[0], records[2*3+1] = nil, nil // The snapshot of group 0, and entry 3 of group 1.
-	states, err := restoreStates(records)
+	states, err := restoreStates(records, ledger.Decoder{})
 	testassert.RequireNoError(t, err)
 	lastIndexes := map[protocol.GroupID]uint64{}
 	for _, state := range states {
-		lastIndexes[state.group] = state.getTail().index
+		lastIndexes[state.group] = state.getTail().Index
 	}
 	if expected := (map[protocol.GroupID]uint64{1: 2, 2: 4}); !maps.Equal(lastIndexes, expected) {
 		t.Errorf("the last indexes are %v, expected %v", lastIndexes, expected)

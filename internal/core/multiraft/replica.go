@@ -7,8 +7,9 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"custody/internal/core/ledger"
+	"custody/internal/core/multiraft/restart"
 	"custody/internal/core/reactor"
+	"custody/internal/core/statemachine"
 	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
@@ -27,15 +28,17 @@ type Replica struct {
 	*replicaState
 	host *Host
 
-	// node is nil while the replica takes no part in Raft: during its restart check, and once disqualified or deleted.
+	// node is nil while the replica takes no part in Raft: during its restart check, and once disqualified, superseded or deleted.
 	node       *raft.RawNode
 	leader     protocol.ReplicaID
 	leadership *Leader // Set while this replica is the leader.
 	isDirty    bool
 	isDeleted  bool
+	// isSuperseded means that a later generation runs. The replica stays on the disk until DeleteSuperseded.
+	isSuperseded bool
 
-	boot             uint32 // As in protocol.Watermark, as is bootSequence.
-	bootSequence     uint64
+	boot             uint32 // A random ID of this process, which is never zero.
+	bootSequence     uint64 // The number of writes that this process found on the disk.
 	durableSequence  uint64
 	durableRoute     protocol.Route
 	durableTail      logTail
@@ -47,52 +50,37 @@ type Replica struct {
 	unapplied         []unappliedEntry // A cache of FindLastConflict.
 
 	// lastSender addresses replies to a replica that is not yet in the applied configuration.
-	lastSender      protocol.Member
-	recruiter       protocol.PeerID // The leader that asked for an empty replica.
-	lastLeaderTime  reactor.Instant
-	silentTickCount int // Since the last message of a leader.
-	leaderGap       leaderGap
-	electionClock   electionClock
-	campaignTimer   *reactor.Timer
-	campaignCount   int // Campaigns that campaignTimer started since the last known leader.
-	// leaderlessTermCount counts the terms that have begun since the last known leader.
-	leaderlessTermCount int
-	voteSequence        uint64 // Of the last write that changed the term or the vote.
+	lastSender     protocol.Member
+	recruiter      protocol.PeerID // The leader that asked for an empty replica.
+	lastLeaderTime reactor.Instant
+	election       *electionTimer
 
-	snapshot       incomingSnapshot
-	receivedLedger *ledger.Ledger // The decoded data of the snapshot that Raft is processing.
+	snapshot        incomingSnapshot
+	receivedMachine statemachine.StateMachine // The decoded data of the snapshot that Raft is processing.
 
-	isTrusted      bool
-	hasFailedCheck bool // As in protocol.ReplicaState.
+	check  restart.Check
+	poller *poller
+	// hasFailedCheck means that a watermark disqualified the replica before it resumed, so its last answer to a poll still holds.
+	hasFailedCheck bool
 	// rollbackEvidenceDeadline ends acceptsRollbackEvidence. It is zero if the replica resumed without that.
 	rollbackEvidenceDeadline reactor.Instant
-	// Until it is trusted, a replica keeps what its polls have found. While its log is behind floor, it may have been rolled back.
-	floor             logTail
-	lastAnswers       pollAnswers
-	highestPolledTerm uint64
-	hasGroupRun       bool
-	awaitedPeers      []protocol.PeerID
-
-	poll      *poll
-	pollTimer *reactor.Timer
 }
 
 func newReplica(host *Host, state *replicaState) *Replica {
 	r := &Replica{
 		replicaState: state, host: host, durableSequence: state.sequence, durableRoute: state.getRoute(),
 		boot: host.reactor.Random.Uint32() | 1, bootSequence: state.sequence, writtenCommit: state.commit,
-		durableTail: state.getTail(), lastLeaderTime: host.reactor.GetNow(), lastAnswers: pollAnswers{},
+		durableTail: state.getTail(), lastLeaderTime: host.reactor.GetNow(),
 	}
-	r.campaignTimer = host.reactor.NewTimer(r.campaignIfLeaderless)
-	r.pollTimer = host.reactor.NewTimer(r.startPoll)
+	r.election, r.poller = newElectionTimer(r), newPoller(r)
 	return r
 }
 
 // GetID returns the ID of the replica.
 func (r *Replica) GetID() protocol.ReplicaID { return r.id }
 
-// GetLedger returns the applied state. The caller must not modify it.
-func (r *Replica) GetLedger() *ledger.Ledger { return r.ledger }
+// GetStateMachine returns the applied state. The caller must not modify it.
+func (r *Replica) GetStateMachine() statemachine.StateMachine { return r.machine }
 
 // GetLeaderPeer returns the peer that the replica believes to lead, or zero.
 func (r *Replica) GetLeaderPeer() protocol.PeerID { return r.findPeer(r.leader) }
@@ -111,46 +99,46 @@ func (r *Replica) startRaft() {
 	})
 	assertNoError(err)
 	r.node, r.lastLeaderTime = node, r.host.reactor.GetNow()
-	r.resetElectionClock()
+	r.election.resetTimeout()
 }
 
 func (r *Replica) stopRaft() {
 	r.endLeadership()
 	r.node, r.leader = nil, 0
 	r.host.handleLeaderChange(r)
-	r.campaignTimer.Stop()
+	r.election.campaignTimer.Stop()
 }
 
 // IsActive reports whether the replica may exchange Raft messages and answer requests.
 func (r *Replica) IsActive() bool {
 	generation := r.host.table.GetRoute(r.group).Position.GetGeneration()
 	return r.node != nil && !r.host.writer.isStalled() && !r.host.isRevoked() && !r.isForked() &&
-		(r.ledger == nil || generation <= r.ledger.GetApplied().GetGeneration())
+		(r.machine == nil || generation <= r.machine.GetApplied().GetGeneration())
 }
 
 func (r *Replica) tickReplica() {
 	now := r.host.reactor.GetNow()
-	if r.ledger == nil {
+	if r.machine == nil {
 		if now-r.lastLeaderTime > emptyReplicaTimeout {
 			r.host.deleteReplica(r)
 		}
 		return
 	}
-	r.ledger.AdvanceClock(now)
+	r.machine.AdvanceClock(now)
 	// A recovery may use an outcome only if a survivor knows that it committed, also after a restart.
-	if r.ledger.GetLastOutcome().GetIndex() > r.writtenCommit || r.hasUnwrittenBoot && r.IsActive() {
+	if r.machine.GetLastOutcome().GetIndex() > r.writtenCommit || r.hasUnwrittenBoot && r.IsActive() {
 		r.submitWrite(r.newWrite(nil), nil)
 	}
 	r.expireRollbackEvidencePeriod()
-	r.silentTickCount++
+	r.election.silentTickCount++
 	// An outdated leader sends no heartbeat and changes no configuration. It polls instead, as its followers soon do.
 	if r.IsActive() && !r.isOutdatedLeader() {
 		if r.leadership != nil {
 			r.leadership.excuseSlowFollowers()
 			r.node.Tick()
 			r.host.markDirty(r)
-		} else if !r.isAwaitingSlowLeader() {
-			r.tickElectionClock()
+		} else if !r.election.isAwaitingSlowLeader() {
+			r.election.countTick()
 		}
 		r.compactLog()
 		if r.leadership != nil {
@@ -162,10 +150,10 @@ func (r *Replica) tickReplica() {
 		}
 	}
 	// Without a leader the replica may have been removed, and only a poll can tell.
-	if now-r.lastLeaderTime > timing.ElectionTimeout || r.floor != (logTail{}) && r.getTail().isBehind(r.floor) {
-		r.schedulePoll(pollInterval)
+	if now-r.lastLeaderTime > timing.ElectionTimeout || r.mayLackEntries() {
+		r.poller.scheduleRound(pollInterval)
 	} else if !r.isListed() {
-		r.schedulePoll(0)
+		r.poller.scheduleRound(0)
 	}
 }
 
@@ -176,7 +164,7 @@ func (r *Replica) isListed() bool {
 }
 
 // IsOutdated reports whether a route that is newer than the replica's own omits it, or shows that it must not lead.
-// It must then answer no request, but keeps voting until isRemovalKnown holds.
+// It must then answer no request, but keeps voting until a poll shows that the group no longer needs it.
 func (r *Replica) IsOutdated() bool {
 	return r.host.table.GetRoute(r.group).Position > r.getRoute().Position && !r.isListed() || r.isOutdatedLeader()
 }
@@ -197,7 +185,7 @@ func (r *Replica) leadsWithoutRoute(known protocol.Position) bool {
 		return false
 	}
 	index := known.GetIndex()
-	return index <= r.getAppliedIndex() || index > r.getTail().index || r.getEntries(index, index)[0].GetType() != raftpb.EntryConfChange
+	return index <= r.getAppliedIndex() || index > r.getTail().Index || r.getEntries(index, index)[0].GetType() != raftpb.EntryConfChange
 }
 
 // isForked reports whether the replica has applied another entry at the position of a known route.
@@ -205,7 +193,7 @@ func (r *Replica) leadsWithoutRoute(known protocol.Position) bool {
 func (r *Replica) isForked() bool { return r.hasSkippedRoute(r.host.table.GetRoute(r.group).Position) }
 
 func (r *Replica) hasSkippedRoute(known protocol.Position) bool {
-	return r.ledger != nil && known > r.getRoute().Position && known <= r.ledger.GetApplied()
+	return r.machine != nil && known > r.getRoute().Position && known <= r.machine.GetApplied()
 }
 
 func (r *Replica) processReadies() {
@@ -243,7 +231,7 @@ func (r *Replica) updateLeadership() {
 		r.host.handleLeaderChange(r)
 	}
 	if r.leader != 0 {
-		r.campaignCount, r.leaderlessTermCount = 0, 0
+		r.election.recordLeader()
 	}
 	isLeader := status.RaftState == raft.StateLeader
 	if r.leadership != nil && (!isLeader || r.leadership.term != status.GetTerm()) {
@@ -259,7 +247,7 @@ func (r *Replica) updateLeadership() {
 func (r *Replica) endLeadership() {
 	if ended := r.leadership; ended != nil {
 		r.leadership = nil
-		r.resetElectionClock()
+		r.election.resetTimeout()
 		ended.failRequests()
 	}
 }
@@ -271,20 +259,18 @@ func (r *Replica) appendToStorage(message *raftpb.Message) {
 		vote := protocol.ReplicaID(message.GetVote())
 		// A change of the commit index alone is not worth an fsync; the next write carries it, and tickReplica makes one if needed.
 		if r.term != message.GetTerm() || r.vote != vote {
-			needsWrite, r.voteSequence = true, r.sequence+1
-			r.resetElectionClock()
-		}
-		if r.term != message.GetTerm() && r.leader == 0 {
-			r.leaderlessTermCount++
+			needsWrite = true
+			r.election.recordVoteWrite(r.sequence+1, r.term != message.GetTerm())
 		}
 		r.term, r.vote, r.commit = message.GetTerm(), vote, message.GetCommit()
 	}
 	snapshot := message.GetSnapshot()
 	if snapshot != nil {
-		if r.ledger == nil {
+		if r.machine == nil {
 			r.host.writer.postponeCheckpoint(len(snapshot.GetData()))
 		}
-		r.installLedger(r.receivedLedger, snapshot.GetMetadata().GetTerm())
+		r.installMachine(r.receivedMachine, snapshot.GetMetadata().GetTerm())
+		r.unapplied = nil // Its tests belong to the replaced state machine.
 		r.host.table.MergeRoute(r.getRoute())
 	}
 	assertNoError(r.entries.Append(message.GetEntries()))
@@ -292,7 +278,7 @@ func (r *Replica) appendToStorage(message *raftpb.Message) {
 		r.leadership.recordEntries(message.GetEntries())
 	}
 	switch last := len(r.unsyncedResponses) - 1; {
-	case needsWrite && r.ledger != nil:
+	case needsWrite && r.machine != nil:
 		write := r.newWrite(message.GetEntries())
 		write.Snapshot, write.SnapshotTerm = snapshot.GetData(), snapshot.GetMetadata().GetTerm()
 		r.submitWrite(write, message.GetResponses())
@@ -350,13 +336,13 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 		if entry.GetIndex() <= r.getAppliedIndex() {
 			continue
 		}
-		previous, previousFormat := r.getRoute(), r.ledger.GetFormat()
-		r.ledger.AdvanceClock(r.host.reactor.GetNow())
+		previous, previousFormat := r.getRoute(), r.machine.GetFormat()
+		r.machine.AdvanceClock(r.host.reactor.GetNow())
 		applied, err := r.applyEntry(entry)
 		assertNoError(err)
 		r.uncompactedSize += len(entry.GetData())
 		if observer := r.host.appliedObserver; observer != nil {
-			observer(r.group, r.ledger.GetApplied(), entry.GetTerm())
+			observer(r.group, r.machine.GetApplied(), entry.GetTerm())
 		}
 		if applied.change != nil {
 			r.containRaftPanic(func() { r.node.ApplyConfChange(applied.change) })
@@ -364,7 +350,7 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 			r.submitWrite(r.newWrite(nil), nil)
 			r.host.table.MergeRoute(r.getRoute())
 		}
-		if r.ledger.GetFormat() != previousFormat {
+		if r.machine.GetFormat() != previousFormat {
 			// An older release replays the log up to the written commit index, and so refuses it at its start.
 			r.submitWrite(r.newWrite(nil), nil)
 		}
@@ -380,7 +366,7 @@ func (r *Replica) compactLog() {
 		return
 	}
 	r.uncompactedSize = 0
-	applied := r.node.BasicStatus().Applied // The ledger may be ahead of it.
+	applied := r.node.BasicStatus().Applied // The state machine may be ahead of it.
 	needed := applied
 	if r.leadership != nil {
 		needed = r.leadership.getLowestMatch()

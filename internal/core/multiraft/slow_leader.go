@@ -39,28 +39,29 @@ type leaderStalls struct {
 
 // recordLeaderMessage ignores a gap during which this replica gave up on the leader, because that was an outage.
 // It counts a gap only as far as the replica's own ticks ran, because a pause of this process says nothing about the leader.
-func (r *Replica) recordLeaderMessage(sender protocol.ReplicaID) {
-	now := r.host.reactor.GetNow()
-	length := min(now-r.lastLeaderTime, time.Duration(r.silentTickCount+1)*timing.TickInterval)
-	if sender == r.leader && (length > r.leaderGap.length || now >= r.leaderGap.expiresAt) {
-		r.leaderGap.length, r.leaderGap.expiresAt = length, now+leaderGapLifetime
+func (e *electionTimer) recordLeaderMessage(sender protocol.ReplicaID) {
+	r, now := e.replica, e.reactor.GetNow()
+	length := min(now-r.lastLeaderTime, time.Duration(e.silentTickCount+1)*timing.TickInterval)
+	if sender == r.leader && (length > e.leaderGap.length || now >= e.leaderGap.expiresAt) {
+		e.leaderGap.length, e.leaderGap.expiresAt = length, now+leaderGapLifetime
 	}
-	if sender != r.leaderGap.stalls.leader || now >= r.leaderGap.stalls.expiresAt {
-		r.leaderGap.stalls = leaderStalls{}
+	if sender != e.leaderGap.stalls.leader || now >= e.leaderGap.stalls.expiresAt {
+		e.leaderGap.stalls = leaderStalls{}
 	}
 	if sender == r.leader && length > timing.ElectionTimeout {
-		r.leaderGap.stalls = leaderStalls{leader: sender, duration: r.leaderGap.stalls.duration + length, expiresAt: now + leaderGapLifetime}
-		if r.leaderGap.stalls.duration > maxStallDuration {
-			r.resetElectionClock() // The timeout of every follower may be just above the stalls.
+		e.leaderGap.stalls = leaderStalls{leader: sender, duration: e.leaderGap.stalls.duration + length, expiresAt: now + leaderGapLifetime}
+		if e.leaderGap.stalls.duration > maxStallDuration {
+			e.resetTimeout() // The timeout of every follower may be just above the stalls.
 		}
 	}
-	r.lastLeaderTime, r.silentTickCount, r.electionClock.elapsedTickCount = now, 0, 0
+	r.lastLeaderTime, e.silentTickCount, e.elapsedTickCount = now, 0, 0
 }
 
 // isAwaitingSlowLeader reports whether a follower must not yet advance Raft's election timer.
-func (r *Replica) isAwaitingSlowLeader() bool {
-	delay := min(leaderGapFactor*(r.leaderGap.length-2*timing.TickInterval), maxElectionDelay)
-	return r.leader != 0 && r.leadership == nil && r.leaderGap.stalls.duration <= maxStallDuration && r.host.reactor.GetNow()-r.lastLeaderTime < delay
+func (e *electionTimer) isAwaitingSlowLeader() bool {
+	r := e.replica
+	delay := min(leaderGapFactor*(e.leaderGap.length-2*timing.TickInterval), maxElectionDelay)
+	return r.leader != 0 && r.leadership == nil && e.leaderGap.stalls.duration <= maxStallDuration && e.reactor.GetNow()-r.lastLeaderTime < delay
 }
 
 // excuseSlowFollowers keeps an overloaded leader from stepping down because it reads its followers' responses late.

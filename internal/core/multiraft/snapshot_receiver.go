@@ -6,8 +6,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"custody/internal/core/ledger"
 	"custody/internal/core/reactor"
+	"custody/internal/core/statemachine"
 	"custody/internal/protocol"
 )
 
@@ -21,7 +21,7 @@ type incomingSnapshot struct {
 	sender     protocol.PeerID
 	encodingID uint64
 	message    []byte
-	decoder    *ledger.SnapshotDecoder
+	decoder    statemachine.SnapshotDecoder
 	decoded    [][]byte
 	size       int                             // Of decoded.
 	waiting    map[int]*protocol.SnapshotChunk // By offset: the chunks that have overtaken another.
@@ -45,7 +45,7 @@ func (r *Replica) receiveSnapshotChunk(sender protocol.PeerID, chunk *protocol.S
 	if chunk.Offset == 0 {
 		*incoming = incomingSnapshot{
 			sender: sender, encodingID: chunk.Index, message: chunk.Message,
-			decoder: ledger.NewSnapshotDecoder(), waiting: map[int]*protocol.SnapshotChunk{},
+			decoder: r.host.decoder.NewSnapshotDecoder(), waiting: map[int]*protocol.SnapshotChunk{},
 		}
 	}
 	isContinued := incoming.decoder != nil && incoming.sender == sender && incoming.encodingID == chunk.Index
@@ -84,7 +84,7 @@ func (r *Replica) stepSnapshot(complete *incomingSnapshot) error {
 		return err
 	}
 	// Raft cannot take back a snapshot that it has accepted, so check it first.
-	received, err := complete.decoder.FinishLedger()
+	received, err := complete.decoder.FinishMachine()
 	if err != nil {
 		return err
 	}
@@ -92,10 +92,10 @@ func (r *Replica) stepSnapshot(complete *incomingSnapshot) error {
 		!isValidMembership(received.GetRoute().Members) || index == 0 || index != message.GetSnapshot().GetMetadata().GetIndex() {
 		return protocol.NewError(protocol.CodeInvalid, "snapshot of group %d at index %d does not match its message", received.GetRoute().Group, index)
 	}
-	message.Snapshot.Metadata.ConfState = (&replicaState{ledger: received}).getConfState()
-	r.receivedLedger, message.Snapshot.Data = received, slices.Concat(complete.decoded...)
+	message.Snapshot.Metadata.ConfState = newConfState(received.GetRoute())
+	r.receivedMachine, message.Snapshot.Data = received, slices.Concat(complete.decoded...)
 	r.stepMessage(complete.sender, message)
-	r.processReadies() // If Raft accepts the snapshot, this installs receivedLedger.
-	r.receivedLedger = nil
+	r.processReadies() // If Raft accepts the snapshot, this installs receivedMachine.
+	r.receivedMachine = nil
 	return nil
 }

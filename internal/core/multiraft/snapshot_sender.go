@@ -7,8 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"custody/internal/core/ledger"
 	"custody/internal/core/reactor"
+	"custody/internal/core/statemachine"
 	"custody/internal/protocol"
 )
 
@@ -32,7 +32,7 @@ type snapshotSender struct {
 	leadership *Leader
 	target     protocol.Member
 	message    []byte // For the first chunk.
-	encoder    *ledger.SnapshotEncoder
+	encoder    statemachine.SnapshotEncoder
 	encodingID uint64
 	unsent     []byte
 	isEncoded  bool
@@ -54,7 +54,7 @@ func (l *Leader) sendSnapshot(peer protocol.PeerID, message *raftpb.Message) {
 	assertNoError(err)
 	sender := &snapshotSender{
 		leadership: l, target: protocol.Member{Peer: peer, Replica: protocol.ReplicaID(message.GetTo())}, message: encoded,
-		encoder: l.replica.ledger.BeginSnapshot(), encodingID: l.reactor.Random.Uint64(),
+		encoder: l.replica.machine.BeginSnapshot(), encodingID: l.reactor.Random.Uint64(),
 		// The first chunk starts the transfer at the receiver, so no other may overtake it.
 		window: 1, minRoundTrip: snapshotChunkTimeout,
 	}

@@ -8,17 +8,20 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"custody/internal/core/ledger"
+	"custody/internal/core/multiraft/restart"
+	"custody/internal/core/statemachine"
 	"custody/internal/protocol"
 )
+
+type logTail = restart.LogTail
 
 // replicaState is the part of a replica that the witness log makes durable.
 type replicaState struct {
 	entries *raft.MemoryStorage
 
-	group  protocol.GroupID
-	id     protocol.ReplicaID
-	ledger *ledger.Ledger // Nil until a new replica receives its first snapshot.
+	group   protocol.GroupID
+	id      protocol.ReplicaID
+	machine statemachine.StateMachine // Nil until a new replica receives its first snapshot.
 
 	term           uint64
 	vote           protocol.ReplicaID
@@ -27,32 +30,33 @@ type replicaState struct {
 	isDisqualified bool
 	watermarks     watermarkSet // Of the other members.
 
-	acceptsRollbackEvidence bool // As in protocol.ReplicaState.
+	// acceptsRollbackEvidence is set from a reboot that left the group without a leader until rollbackEvidencePeriod has passed.
+	acceptsRollbackEvidence bool
 }
 
 func newReplicaState(group protocol.GroupID, id protocol.ReplicaID) *replicaState {
 	return &replicaState{entries: raft.NewMemoryStorage(), group: group, id: id}
 }
 
-// newBootstrapState returns the state of a replica that starts from a ledger instead of joining a leader.
-func newBootstrapState(id protocol.ReplicaID, initial *ledger.Ledger) *replicaState {
+// newBootstrapState returns the state of a replica that starts from a state machine instead of joining a leader.
+func newBootstrapState(id protocol.ReplicaID, initial statemachine.StateMachine) *replicaState {
 	const bootstrapTerm = 1
 	state := newReplicaState(initial.GetRoute().Group, id)
-	state.installLedger(initial, bootstrapTerm)
+	state.installMachine(initial, bootstrapTerm)
 	state.term = bootstrapTerm
 	return state
 }
 
 func (s *replicaState) getRoute() protocol.Route {
-	if s.ledger == nil {
+	if s.machine == nil {
 		return protocol.Route{Group: s.group}
 	}
-	return s.ledger.GetRoute()
+	return s.machine.GetRoute()
 }
 
-func (s *replicaState) getConfState() *raftpb.ConfState {
+func newConfState(route protocol.Route) *raftpb.ConfState {
 	configuration := &raftpb.ConfState{}
-	for _, member := range s.getRoute().Members {
+	for _, member := range route.Members {
 		if member.IsLearner {
 			configuration.Learners = append(configuration.Learners, uint64(member.Replica))
 		} else {
@@ -63,23 +67,16 @@ func (s *replicaState) getConfState() *raftpb.ConfState {
 }
 
 func (s *replicaState) getAppliedIndex() uint64 {
-	if s.ledger == nil {
+	if s.machine == nil {
 		return 0
 	}
-	return s.ledger.GetApplied().GetIndex()
-}
-
-// logTail identifies the last entry of a log. Raft orders logs by term, then index.
-type logTail struct{ term, index uint64 }
-
-func (t logTail) isBehind(other logTail) bool {
-	return t.term < other.term || t.term == other.term && t.index < other.index
+	return s.machine.GetApplied().GetIndex()
 }
 
 func (s *replicaState) getTail() logTail {
 	index, err := s.entries.LastIndex()
 	assertNoError(err)
-	return logTail{term: s.getTerm(index), index: index}
+	return logTail{Term: s.getTerm(index), Index: index}
 }
 
 func (s *replicaState) getTerm(index uint64) uint64 {
@@ -98,10 +95,10 @@ func (s *replicaState) getEntries(first, last uint64) []*raftpb.Entry {
 	return entries
 }
 
-// installLedger replaces the ledger and discards all entries.
-func (s *replicaState) installLedger(installed *ledger.Ledger, term uint64) {
+// installMachine replaces the state machine and discards all entries.
+func (s *replicaState) installMachine(installed statemachine.StateMachine, term uint64) {
 	index := installed.GetApplied().GetIndex()
-	s.ledger, s.commit, s.entries = installed, max(s.commit, index), raft.NewMemoryStorage()
+	s.machine, s.commit, s.entries = installed, max(s.commit, index), raft.NewMemoryStorage()
 	assertNoError(s.entries.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(index), Term: new(term)}}))
 }
 
@@ -112,48 +109,45 @@ type appliedEntry struct {
 	change   *raftpb.ConfChange // Set for a configuration change.
 }
 
-// applyEntry applies the entry that follows the ledger's applied index.
-func (s *replicaState) applyEntry(entry *raftpb.Entry) (appliedEntry, error) {
-	decoded, err := decodeEntry(entry)
+// applyEntry applies the entry that follows the applied index.
+func (s *replicaState) applyEntry(entry *raftpb.Entry) (applied appliedEntry, err error) {
+	change, members, err := decodeChange(entry)
 	switch {
 	case err != nil:
-		return appliedEntry{}, err
-	case decoded.change != nil:
-		s.ledger.SetMembers(entry.GetIndex(), decoded.members)
-		return appliedEntry{change: decoded.change}, nil
-	case decoded.command == nil:
-		s.ledger.Skip(entry.GetIndex())
-		return appliedEntry{}, nil
-	default:
-		return appliedEntry{proposal: decoded.command.Proposal, reply: s.ledger.Apply(entry.GetIndex(), decoded.command)}, nil
-	}
-}
-
-// decodedEntry has a command, a configuration change with its resulting members, or neither.
-type decodedEntry struct {
-	command *protocol.LogEntry
-	change  *raftpb.ConfChange
-	members []protocol.Member
-}
-
-func decodeEntry(entry *raftpb.Entry) (decodedEntry, error) {
-	switch {
-	case entry.GetType() == raftpb.EntryConfChange:
-		change := &raftpb.ConfChange{}
-		if err := proto.Unmarshal(entry.GetData(), change); err != nil {
-			return decodedEntry{}, err
-		}
-		var route protocol.Route
-		err := protocol.Decode(change.GetContext(), &route)
-		return decodedEntry{change: change, members: route.Members}, err
-	case entry.GetType() != raftpb.EntryNormal:
-		return decodedEntry{}, fmt.Errorf("entry has the unsupported type %d", entry.GetType())
+	case change != nil:
+		applied.change = change
+		s.machine.SetMembers(entry.GetIndex(), members)
 	case len(entry.GetData()) == 0:
-		return decodedEntry{}, nil
+		s.machine.Skip(entry.GetIndex())
 	default:
-		command := &protocol.LogEntry{}
-		return decodedEntry{command: command}, protocol.Decode(entry.GetData(), command)
+		applied.proposal, applied.reply, err = s.machine.ApplyCommand(entry.GetIndex(), entry.GetData())
 	}
+	return applied, err
+}
+
+// decodeChange returns the configuration change of an entry and its resulting members, or nil for a normal entry.
+func decodeChange(entry *raftpb.Entry) (*raftpb.ConfChange, []protocol.Member, error) {
+	if entry.GetType() == raftpb.EntryNormal {
+		return nil, nil, nil
+	}
+	if entry.GetType() != raftpb.EntryConfChange {
+		return nil, nil, fmt.Errorf("entry has the unsupported type %d", entry.GetType())
+	}
+	change := &raftpb.ConfChange{}
+	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
+		return nil, nil, err
+	}
+	var route protocol.Route
+	err := protocol.Decode(change.GetContext(), &route)
+	return change, route.Members, err
+}
+
+// getCommand returns nil for an empty entry and for a configuration change.
+func getCommand(entry *raftpb.Entry) []byte {
+	if entry.GetType() != raftpb.EntryNormal {
+		return nil
+	}
+	return entry.GetData()
 }
 
 // applyThrough applies the stored entries up to an index, outside Raft.

@@ -3,17 +3,17 @@ package multiraft
 import (
 	"slices"
 
+	"custody/internal/core/multiraft/restart"
 	"custody/internal/protocol"
 )
 
-// A replica is trusted once it knows that its disk lacks nothing that it has acknowledged: it is new, its log reaches
-// its volatile watermark, or the restart check has admitted it and its log has reached its floor.
+// This file carries out the rules of package restart, which defines when a replica is trusted.
 
 // VolatileWatermark is the last write that a trusted replica may have acknowledged.
 type VolatileWatermark struct {
 	Replica  protocol.ReplicaID
 	Sequence uint64
-	Term     uint64 // It may exceed the term in the log, because a forfeited vote is not written.
+	Term     uint64 // It may exceed the term in the log, because a suppressed vote is not written.
 }
 
 // WatermarkStore is memory that outlasts the process, but that neither a reboot nor a restored disk brings back.
@@ -31,27 +31,27 @@ func (r *Replica) checkVolatileWatermark() {
 	case mark.Sequence > r.sequence:
 		r.disqualifyReplica("this machine remembers a write that the local log lacks")
 	default:
-		r.isTrusted = true
-		r.forfeitVote(mark.Term)
+		r.check.TrustDisk()
+		r.suppressVote(mark.Term)
 	}
 }
 
-// saveWatermark must run after each fsync and before its acknowledgement, and whenever the floor changes.
+// saveWatermark must run after each fsync and before its acknowledgement, and whenever the required log tail changes.
 func (r *Replica) saveWatermark() {
-	if r.node != nil && !r.durableTail.isBehind(r.floor) {
-		r.isTrusted, r.floor, r.lastAnswers = true, logTail{}, nil
+	if r.node != nil {
+		r.check.RecordDurableTail(r.durableTail)
 	}
-	if r.isTrusted && !r.isDeleted {
+	if r.check.IsTrusted() && !r.isDeleted {
 		r.host.volatileWatermarks.SaveWatermark(r.group, VolatileWatermark{Replica: r.id, Sequence: r.durableSequence, Term: r.term})
 	}
 }
 
 // listAwaitedPeers returns the voters without which an untrusted replica cannot become trusted, as of its last poll.
 func (r *Replica) listAwaitedPeers() []protocol.PeerID {
-	if r.isTrusted || r.isDisqualified || r.leader != 0 {
+	if r.check.IsTrusted() || r.isDisqualified || r.leader != 0 {
 		return nil
 	}
-	return slices.Clone(r.awaitedPeers)
+	return r.check.ListAwaitedPeers()
 }
 
 // commitBarrier proposes an empty entry for a member that has restarted, once for each boot. It returns the index
@@ -60,7 +60,7 @@ func (r *Replica) listAwaitedPeers() []protocol.PeerID {
 func (l *Leader) commitBarrier(id protocol.ReplicaID, boot uint32) (index uint64) {
 	r, follower := l.replica, l.getFollower(id)
 	if follower.barrierBoot != boot && r.IsActive() && r.node.Propose(nil) == nil {
-		follower.barrierBoot, follower.barrierIndex = boot, r.getTail().index+1
+		follower.barrierBoot, follower.barrierIndex = boot, r.getTail().Index+1
 		r.host.markDirty(r)
 	}
 	if follower.barrierBoot != boot || follower.barrierIndex > r.commit {
@@ -71,13 +71,69 @@ func (l *Leader) commitBarrier(id protocol.ReplicaID, boot uint32) (index uint64
 
 // MayBeRestored reports whether a replica that has run before is untrusted.
 func (h *Host) MayBeRestored() bool {
-	return slices.ContainsFunc(h.ordered, func(r *Replica) bool { return !r.isTrusted && r.sequence > 0 })
+	return slices.ContainsFunc(h.ordered, func(r *Replica) bool { return !r.check.IsTrusted() && r.sequence > 0 })
 }
 
-// announceBoot makes one write after a reboot, whose watermark the other members store. If the data directory was moved,
-// the former machine still has a volatile watermark that would vouch for the copy which stayed there.
-func (r *Replica) announceBoot() {
-	if !r.isTrusted && r.sequence > 0 {
+func (r *Replica) getPhase() restart.Phase {
+	switch {
+	case r.isDisqualified:
+		return restart.PhaseDisqualified
+	case r.node == nil:
+		return restart.PhaseChecking
+	default:
+		return restart.PhaseRunning
+	}
+}
+
+// mayLackEntries reports whether a rollback may have removed an acknowledged entry that the replica has not received again.
+func (r *Replica) mayLackEntries() bool {
+	return !r.check.IsTrusted() && r.check.MayLackEntries(r.getTail())
+}
+
+// resumeRaft ends the restart check.
+func (r *Replica) resumeRaft(decision restart.Decision) {
+	r.beginRollbackEvidencePeriod(decision.MayFollowGroupRestore)
+	r.suppressVote(decision.SuppressedTerm)
+	r.startRaft()
+	// If the data directory was moved, the former machine has a volatile watermark that would vouch for the copy which stayed there.
+	// A replica therefore makes one write after a reboot, whose watermark the other members store.
+	if !r.check.IsTrusted() && r.sequence > 0 {
 		r.submitWrite(r.newWrite(nil), nil)
 	}
+	if !decision.HasLeader {
+		r.election.scheduleCampaign()
+	}
+}
+
+// suppressVote makes the replica act as if it had voted in term. A vote that it cast before a
+// rollback may still be in flight, in which case no peer has a watermark that reveals it.
+// Nothing is written, because the next restart finds the term in the volatile watermark or polls again.
+func (r *Replica) suppressVote(term uint64) {
+	if term > r.term || term == r.term && r.vote == 0 {
+		r.term, r.vote = term, r.id
+	}
+}
+
+// disqualifyReplica permanently withdraws a replica whose disk may have lost promises.
+// Its log stays until the group has removed it, because a recovery may need it.
+func (r *Replica) disqualifyReplica(reason string) {
+	if r.isDisqualified {
+		return
+	}
+	r.host.reactor.Logger.Warn("retiring a replica that may have lost writes", "group", r.group, "evidence", reason)
+	r.host.counters.RetiredCount++
+	r.stopRaft()
+	r.isDisqualified = true
+	if r.machine != nil {
+		r.submitWrite(r.newWrite(nil), nil)
+	}
+}
+
+// disqualifyAllReplicas replaces a damaged log by what remains of it. Any of the replicas may have lost a vote or an acknowledged entry.
+func (h *Host) disqualifyAllReplicas() {
+	h.reactor.Logger.Error("the witness log is damaged; its replicas no longer vote, and stay until their groups have replaced them")
+	for _, replica := range h.ordered {
+		replica.disqualifyReplica("the witness log is damaged")
+	}
+	h.writer.rewriteLog()
 }

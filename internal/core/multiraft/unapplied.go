@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"custody/internal/core/ledger"
+	"custody/internal/core/statemachine"
 	"custody/internal/protocol"
 )
 
@@ -16,20 +16,20 @@ const maxUnappliedCount = 256
 type unappliedEntry struct {
 	logTail
 	isConfigurationChange bool
-	command               protocol.Message // Nil if the entry changes no record.
+	mayChange             statemachine.ConflictTest // Nil if the entry changes no record.
 }
 
 // FindLastConflict returns the position of the last unapplied entry that may change the record of id or the configuration, or zero.
 // isKnown is false if there are too many such entries, or if a rollback may have removed one that the replica acknowledged.
 func (r *Replica) FindLastConflict(id protocol.ObjectID) (position protocol.Position, isKnown bool) {
 	tail := r.getTail()
-	if tail.isBehind(r.floor) || tail.index > r.getAppliedIndex()+maxUnappliedCount {
+	if r.mayLackEntries() || tail.Index > r.getAppliedIndex()+maxUnappliedCount {
 		return 0, false
 	}
 	r.decodeUnapplied(tail)
 	for _, entry := range slices.Backward(r.unapplied) {
-		if entry.isConfigurationChange || entry.command != nil && r.ledger.MayChangeRecord(entry.command, id) {
-			return protocol.NewPosition(r.ledger.GetApplied().GetGeneration(), entry.index), true
+		if entry.isConfigurationChange || entry.mayChange != nil && entry.mayChange(id) {
+			return protocol.NewPosition(r.machine.GetApplied().GetGeneration(), entry.Index), true
 		}
 	}
 	return 0, true
@@ -38,23 +38,21 @@ func (r *Replica) FindLastConflict(id protocol.ObjectID) (position protocol.Posi
 // decodeUnapplied makes r.unapplied match the log. It decodes each entry once, and only if a read needs it.
 func (r *Replica) decodeUnapplied(tail logTail) {
 	decodedIndex := r.getAppliedIndex()
-	r.unapplied = slices.DeleteFunc(r.unapplied, func(entry unappliedEntry) bool { return entry.index <= decodedIndex })
+	r.unapplied = slices.DeleteFunc(r.unapplied, func(entry unappliedEntry) bool { return entry.Index <= decodedIndex })
 	if count := len(r.unapplied); count > 0 {
 		// Logs that agree in one entry agree in all earlier ones.
-		if last := r.unapplied[count-1]; last.index <= tail.index && last.term == r.getTerm(last.index) {
-			decodedIndex = last.index
+		if last := r.unapplied[count-1]; last.Index <= tail.Index && last.Term == r.getTerm(last.Index) {
+			decodedIndex = last.Index
 		} else {
 			r.unapplied = nil
 		}
 	}
-	for _, entry := range r.getEntries(decodedIndex+1, tail.index) {
-		added := unappliedEntry{logTail: logTail{entry.GetTerm(), entry.GetIndex()}, isConfigurationChange: entry.GetType() != raftpb.EntryNormal}
-		if !added.isConfigurationChange && len(entry.GetData()) > 0 {
-			var decoded protocol.LogEntry
-			assertNoError(protocol.Decode(entry.GetData(), &decoded))
-			if ledger.MayChangeRecords(decoded.Command.Message) {
-				added.command = decoded.Command.Message
-			}
+	for _, entry := range r.getEntries(decodedIndex+1, tail.Index) {
+		added := unappliedEntry{logTail: logTail{Term: entry.GetTerm(), Index: entry.GetIndex()}, isConfigurationChange: entry.GetType() != raftpb.EntryNormal}
+		if command := getCommand(entry); len(command) > 0 {
+			var err error
+			added.mayChange, err = r.machine.DecodeConflictTest(command)
+			assertNoError(err)
 		}
 		r.unapplied = append(r.unapplied, added)
 	}

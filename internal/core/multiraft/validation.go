@@ -6,18 +6,19 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"custody/internal/core/statemachine"
 	"custody/internal/protocol"
 )
 
 // isWellFormed rejects the messages that no witness sends, and that Raft would panic on or treat as local.
 // An entry that passes can be applied, so no message leaves a log that the next start cannot replay.
-func isWellFormed(message *raftpb.Message) bool {
+func isWellFormed(message *raftpb.Message, decoder statemachine.Decoder) bool {
 	if message.GetTerm() == 0 || !isValidReplicaID(message.GetFrom()) {
 		return false
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		return isWellFormedAppend(message)
+		return isWellFormedAppend(message, decoder)
 	case raftpb.MsgHeartbeatResp:
 		const readPositionSize = 8
 		return len(message.GetContext()) == 0 || len(message.GetContext()) == readPositionSize
@@ -29,20 +30,23 @@ func isWellFormed(message *raftpb.Message) bool {
 	}
 }
 
-func isWellFormedAppend(message *raftpb.Message) bool {
-	// An append that precedes the first snapshot would match the log of a replica that has no ledger.
+func isWellFormedAppend(message *raftpb.Message, decoder statemachine.Decoder) bool {
+	// An append that precedes the first snapshot would match the log of a replica that has no state machine.
 	if message.GetIndex() < BootstrapIndex {
 		return false
 	}
-	previous := logTail{message.GetLogTerm(), message.GetIndex()}
+	previous := logTail{Term: message.GetLogTerm(), Index: message.GetIndex()}
 	for _, entry := range message.GetEntries() {
-		if entry.GetIndex() != previous.index+1 || entry.GetTerm() < previous.term || entry.GetTerm() > message.GetTerm() {
+		if entry.GetIndex() != previous.Index+1 || entry.GetTerm() < previous.Term || entry.GetTerm() > message.GetTerm() {
 			return false
 		}
-		if decoded, err := decodeEntry(entry); err != nil || decoded.change != nil && !isValidMembership(decoded.members) {
+		if change, members, err := decodeChange(entry); err != nil || change != nil && !isValidMembership(members) {
 			return false
 		}
-		previous = logTail{entry.GetTerm(), entry.GetIndex()}
+		if command := getCommand(entry); len(command) > 0 && decoder.CheckCommand(command) != nil {
+			return false
+		}
+		previous = logTail{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	}
 	return true
 }

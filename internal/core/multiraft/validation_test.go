@@ -62,7 +62,9 @@ func (f *messageFixture) Send(destination protocol.PeerID, envelope protocol.Env
 
 func newMessageFixture(t *testing.T) *messageFixture {
 	f := &messageFixture{t: t}
-	f.records = [][]byte{EncodeBootstrapRecord(localID, initialRoute, protocol.NewestFormat)}
+	initial := ledger.New(initialRoute)
+	initial.RaiseFormat(protocol.NewestFormat)
+	f.records = [][]byte{EncodeBootstrapRecord(localID, initial)}
 	f.restartHost()
 	f.deliverRaftMessage(leaderID, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(uint64(leaderTerm))})
 	if replica := f.GetReplica(0); !replica.IsActive() || replica.GetLeaderPeer() != leaderID {
@@ -84,7 +86,7 @@ func (f *messageFixture) restartHost() {
 	r := reactor.New(reactor.Config{Self: localID, Clock: f, Network: f, Random: rand.New(rand.NewPCG(uint64(f.now), 2)), Logger: slog.New(slog.DiscardHandler)})
 	var err error
 	f.Host, err = NewHost(Config{
-		Reactor: r, Table: directory.NewTable(directory.Archive{GroupCount: 2}), Log: f, Records: f.records, VolatileWatermarks: f,
+		Reactor: r, Table: directory.NewTable(directory.Archive{GroupCount: 2}), Log: f, Records: f.records, Decoder: ledger.Decoder{}, VolatileWatermarks: f,
 		BeginLeadership: func(*Leader) LeaderObserver { return idleObserver{} }, HandleLeaderChange: func(*Replica) {},
 	})
 	testassert.RequireNoError(f.t, err)
@@ -150,7 +152,7 @@ func TestInvalidEntryNeverReachesTheLog(t *testing.T) {
 			f := newMessageFixture(t)
 			f.deliverRaftMessage(leaderID, message)
 			f.restartHost()
-			if replica := f.GetReplica(0); replica.getTail().index != BootstrapIndex || replica.isDisqualified {
+			if replica := f.GetReplica(0); replica.getTail().Index != BootstrapIndex || replica.isDisqualified {
 				t.Errorf("the log ends at %+v, and isDisqualified is %t", replica.getTail(), replica.isDisqualified)
 			}
 		})
@@ -207,7 +209,7 @@ func TestEmptyReplicaAcceptsOnlyTheSnapshotOfAWitness(t *testing.T) {
 		snapshot, err := raftStorage{state}.Snapshot()
 		testassert.RequireNoError(t, err)
 		f.deliverMessage(sender, &protocol.SnapshotChunk{
-			Group: group, Replica: id, IsLast: true, Data: state.ledger.EncodeSnapshot(),
+			Group: group, Replica: id, IsLast: true, Data: state.machine.EncodeSnapshot(),
 			Message: f.encodeRaftMessage(sender, id, &raftpb.Message{Type: raftpb.MsgSnap.Enum(), Term: new(uint64(leaderTerm)), Snapshot: snapshot}),
 		})
 		if hasLedger := f.GetReplica(group) != nil; hasLedger != (sender == leaderID) {

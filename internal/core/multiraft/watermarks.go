@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"custody/internal/core/multiraft/restart"
 	"custody/internal/core/reactor"
 	"custody/internal/core/timing"
 	"custody/internal/protocol"
@@ -73,7 +74,7 @@ func (r *Replica) appendWatermarks(marks []protocol.Watermark) []protocol.Waterm
 func (r *Replica) mergeWatermarks(marks []protocol.Watermark) {
 	for _, mark := range marks {
 		if mark.Replica == r.id && joinWatermarks(r.getOwnWatermark(), mark).Sequence > r.durableSequence {
-			r.hasFailedCheck = r.hasFailedCheck || r.isCheckingRestart()
+			r.hasFailedCheck = r.hasFailedCheck || r.getPhase() == restart.PhaseChecking
 			r.disqualifyReplica("another peer remembers a write that the local log lacks")
 		}
 		if mark.Replica != r.id && mark.BootSequence > 0 && mark.Sequence > mark.BootSequence && !slices.ContainsFunc(r.watermarks, func(known protocol.Watermark) bool {
@@ -90,7 +91,7 @@ func (r *Replica) mergeWatermarks(marks []protocol.Watermark) {
 func (r *Replica) mergePolledWatermarks(peer protocol.PeerID, answer *protocol.ReplicaState) {
 	marks := answer.Watermarks
 	if !r.acceptsPeer(peer) {
-		if r.isTrusted {
+		if r.check.IsTrusted() {
 			marks = answer.MemberWatermarks
 		}
 		marks = slices.DeleteFunc(slices.Clone(marks), func(mark protocol.Watermark) bool { return mark.Replica != r.id })

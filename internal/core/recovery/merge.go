@@ -22,7 +22,7 @@ func (s *Service) watchReplicas() {
 	watched := map[protocol.GroupID]protocol.ReplicaID{}
 	watchGroup := func(group protocol.GroupID) {
 		replica := s.config.Witness.GetReplica(group)
-		if replica == nil || watched[group] == replica.GetID() || s.checkGeneration(group, replica.GetLedger().GetApplied().GetGeneration()) == nil {
+		if replica == nil || watched[group] == replica.GetID() || s.checkGeneration(group, replica.GetStateMachine().GetApplied().GetGeneration()) == nil {
 			return
 		}
 		watched[group] = replica.GetID()
@@ -49,8 +49,8 @@ func (s *Service) watchReplicas() {
 
 // mergeReplica offers the ledger of a superseded replica to the new generation, which may await it, and then deletes the replica.
 func (s *Service) mergeReplica(replica *multiraft.Replica) {
-	events, group := s.config.Reactor, replica.GetLedger().GetRoute().Group
-	pages, restartCount := replica.CreateMergePages(), 0
+	events, group := s.config.Reactor, replica.GetStateMachine().GetRoute().Group
+	pages, restartCount := s.config.Witness.CreateMergePages(replica), 0
 	var sendPage func(index int)
 	sendPage = func(index int) {
 		if replica.IsDeleted() {

@@ -3,8 +3,8 @@ package recovery
 import (
 	"time"
 
-	"custody/internal/core/multiraft"
 	"custody/internal/core/reactor"
+	"custody/internal/core/witness"
 	"custody/internal/protocol"
 )
 
@@ -20,14 +20,14 @@ var probeBackoff = reactor.Backoff{Min: 5 * time.Second, Max: time.Minute}
 // resumer continues a recovery on the group's leader when an awaited peer returns. It makes none of the administrator's choices.
 type resumer struct {
 	config     ServiceConfig
-	leader     *multiraft.Leader
+	leader     *witness.Leader
 	timer      *reactor.Timer
 	probeCount int
 	// stalledRunCount runs have begun since the number of asked peers became askedCount.
 	askedCount, stalledRunCount int
 }
 
-func (s *Service) startResumer(leader *multiraft.Leader) {
+func (s *Service) startResumer(leader *witness.Leader) {
 	if leader.GetLedger().IsRecovering() {
 		r := &resumer{config: s.config, leader: leader}
 		r.timer = s.config.Reactor.RunAfter(probeBackoff.Min, r.probePeers)

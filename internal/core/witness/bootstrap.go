@@ -4,7 +4,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"custody/internal/core/ledger"
 	"custody/internal/core/multiraft"
+	"custody/internal/core/statemachine"
 	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
@@ -43,7 +45,9 @@ func EncodeBootstrapRecords(self protocol.PeerID, routes []protocol.Route, forma
 	var records [][]byte
 	for _, route := range routes {
 		if member, isMember := route.FindPeer(self); isMember {
-			records = append(records, multiraft.EncodeBootstrapRecord(member.Replica, route, format))
+			initial := ledger.New(route)
+			initial.RaiseFormat(format)
+			records = append(records, multiraft.EncodeBootstrapRecord(member.Replica, initial))
 		}
 	}
 	return records
@@ -62,7 +66,45 @@ func (s *Service) BootstrapGeneration(claim protocol.GenerationClaim, request *p
 		return
 	}
 	s.reactor.Logger.Warn("starting a new generation", "group", claim.Group, "generation", claim.Generation)
-	s.host.BootstrapGeneration(request, claim.Replaced, func(route protocol.Route) { reply(&route) })
+	source := s.host.GetReplica(claim.Group)
+	s.host.BootstrapGeneration(request.Group, request.Generation, func(route protocol.Route) statemachine.StateMachine {
+		rebuilt, unconfirmed := ledger.New(protocol.Route{Group: route.Group}), ledger.UnconfirmedLog{}
+		if source != nil {
+			rebuilt, unconfirmed = getLedger(source), applyProvenEntries(source)
+		}
+		rebuilt.BeginGeneration(route, claim.Replaced, unconfirmed)
+		if request.MayBeForked {
+			rebuilt.AssumeFork()
+		}
+		// A witness that returns later may have reached the archive's target, and its ledger merges only into a group of that version.
+		rebuilt.RaiseFormat(max(request.Format, min(s.table.GetTargetFormat(), s.table.GetSupportedFormat(s.reactor.Self))))
+		rebuilt.AwaitWitnesses(request.AwaitedWitnesses)
+		return rebuilt
+	}, func(route protocol.Route) { reply(&route) })
+}
+
+// CreateMergePages returns what a superseded replica contributes to the next generation.
+func (s *Service) CreateMergePages(source *multiraft.Replica) []*protocol.MergeSurvivor {
+	pages, err := getLedger(source).CreateMergePages(protocol.Member{Peer: s.reactor.Self, Replica: source.GetID()}, applyProvenEntries(source))
+	if err != nil {
+		panic("witness invariant violated: " + err.Error())
+	}
+	return pages
+}
+
+// applyProvenEntries makes a stopped replica apply the entries that are known to be committed, and returns the rest.
+func applyProvenEntries(source *multiraft.Replica) ledger.UnconfirmedLog {
+	source.ApplyCommittedEntries(getLedger(source).GetProvenCommit(decodeUnappliedEntries(source)))
+	return decodeUnappliedEntries(source)
+}
+
+func decodeUnappliedEntries(source *multiraft.Replica) ledger.UnconfirmedLog {
+	lastTerm, commands := source.ListUnappliedCommands()
+	log := ledger.UnconfirmedLog{LastTerm: lastTerm}
+	for _, command := range commands {
+		log.Entries = append(log.Entries, *mustDecodeCommand(command))
+	}
+	return log
 }
 
 // GetReplica returns the local replica of a group, or nil.
@@ -80,7 +122,7 @@ func (s *Service) ExecuteAsLeader(group protocol.GroupID, request protocol.Messa
 }
 
 // ObserveLeaderships sets a callback that runs when this peer begins a term as the leader of a group.
-func (s *Service) ObserveLeaderships(observer func(*multiraft.Leader)) {
+func (s *Service) ObserveLeaderships(observer func(*Leader)) {
 	s.leadershipObserver = observer
 }
 

@@ -23,7 +23,7 @@ const (
 type leaderContext struct {
 	reactor *reactor.Reactor
 	table   *directory.Table
-	leader  *multiraft.Leader
+	leader  *Leader
 	group   protocol.GroupID
 }
 
@@ -50,7 +50,8 @@ type leadership struct {
 	raiser     *formatRaiser
 }
 
-func (s *Service) beginLeadership(leader *multiraft.Leader) multiraft.LeaderObserver {
+func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserver {
+	leader := &Leader{Leader: term, reactor: s.reactor, proposals: map[proposalKey]*proposal{}}
 	shared := leaderContext{reactor: s.reactor, table: s.table, leader: leader, group: leader.GetRoute().Group}
 	l := &leadership{
 		leaderContext: shared,

@@ -22,7 +22,7 @@ func (s *Service) answerLocally(replica *multiraft.Replica, query protocol.Messa
 		if conflict, isKnown := replica.FindLastConflict(query.Object); leader != s.reactor.Self && (conflict != 0 || !isKnown) {
 			return nil
 		}
-		location, _ := locateObject(replica.GetLedger(), query.Object)
+		location, _ := locateObject(getLedger(replica), query.Object)
 		location.IsHolderAbsent = s.table.IsAbsent(location.Holder) || s.table.IsRetired(location.Holder)
 		return &location
 	default:
@@ -34,7 +34,7 @@ func (s *Service) reportObjects(replica *multiraft.Replica, objects []protocol.O
 	if len(objects) > protocol.MaxReplicaReadCount {
 		return protocol.NewError(protocol.CodeInvalid, "request names %d objects, expected at most %d", len(objects), protocol.MaxReplicaReadCount)
 	}
-	state := replica.GetLedger()
+	state := getLedger(replica)
 	report := &protocol.ReplicaReport{Replica: replica.GetID(), Applied: state.GetApplied(), Objects: make([]protocol.ObjectReport, len(objects))}
 	report.Voters = make([]protocol.ReplicaID, 0, len(state.GetRoute().Members))
 	for _, member := range state.GetRoute().Members {

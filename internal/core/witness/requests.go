@@ -16,7 +16,7 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 	reply := func(body protocol.Message) {
 		response := &protocol.GroupResponse{Route: s.table.GetRoute(message.Group), Body: protocol.Operation{Message: body}}
 		if replica != nil {
-			response.Leader, response.Applied = replica.GetLeaderPeer(), replica.GetLedger().GetApplied()
+			response.Leader, response.Applied = replica.GetLeaderPeer(), getLedger(replica).GetApplied()
 		}
 		request.Reply(response)
 	}
@@ -27,7 +27,7 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 	}
 	if isForwarded {
 		isForRevokedPeer := s.table.MayProxyRevoked(caller.ID, message.Origin, message.Body.Message)
-		if isForwarded = replica.GetLedger().GetRoute().HasPeer(caller.ID); !isForwarded && !isForRevokedPeer || caller.Role != protocol.RolePeer {
+		if isForwarded = getLedger(replica).GetRoute().HasPeer(caller.ID); !isForwarded && !isForRevokedPeer || caller.Role != protocol.RolePeer {
 			reply(protocol.NewError(protocol.CodeNotWitness, "%s may not forward requests of group %d", caller.ID, message.Group))
 			return
 		}

@@ -28,7 +28,7 @@ type Service struct {
 	restarts           restartTimes
 	expiryTimer        *reactor.Timer // Runs expireRestarts.
 	replacementCount   uint64
-	leadershipObserver func(*multiraft.Leader)
+	leadershipObserver func(*Leader)
 }
 
 // Status describes a peer's replicas.
@@ -46,7 +46,7 @@ func New(r *reactor.Reactor, table *directory.Table, log multiraft.Log, records 
 	s.expiryTimer = r.NewTimer(s.expireRestarts)
 	var err error
 	s.host, err = multiraft.NewHost(multiraft.Config{
-		Reactor: r, Table: table, Log: log, Records: records, VolatileWatermarks: watermarks,
+		Reactor: r, Table: table, Log: log, Records: records, Decoder: ledger.Decoder{}, VolatileWatermarks: watermarks,
 		BeginLeadership: s.beginLeadership, HandleLeaderChange: s.forwarder.failRequests,
 	})
 	if err != nil {
@@ -74,7 +74,7 @@ func (s *Service) SetHolder(holder multiraft.Holder) { s.host.SetHolder(holder) 
 // GetLedger returns the local ledger of a group, or nil. The caller must not modify it.
 func (s *Service) GetLedger(group protocol.GroupID) *ledger.Ledger {
 	if replica := s.host.GetReplica(group); replica != nil {
-		return replica.GetLedger()
+		return getLedger(replica)
 	}
 	return nil
 }

@@ -1,0 +1,215 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/core/multiraft/restart"
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	// pollInterval is the pause between two polls, and so the delay with which a waiting replica notices a voter's return.
+	pollInterval = time.Second
+	// pollTimeout allows for a handshake on a slow link. A silent voter prolongs each poll by this much.
+	pollTimeout = 3 * time.Second
+)
+
+// poller sends the PollReplica calls of one replica, and passes their answers to package restart. One round runs at a time.
+type poller struct {
+	replica *Replica
+	reactor *reactor.Reactor
+	timer   *reactor.Timer
+	round   *pollRound // Nil between two rounds.
+}
+
+// pollRound is one poll and its calls.
+type pollRound struct {
+	*restart.Poll
+	asked []protocol.PeerID
+	// A round asks a voter again at most once after that voter's own poll, and once after an error.
+	repeated, retried []protocol.PeerID
+	pendingCount      int
+}
+
+func newPoller(replica *Replica) *poller {
+	p := &poller{replica: replica, reactor: replica.host.reactor}
+	p.timer = p.reactor.NewTimer(p.startRound)
+	return p
+}
+
+// beginRestartCheck keeps a restored replica out of Raft until a poll admits it.
+func (p *poller) beginRestartCheck() { p.scheduleRound(0) }
+
+func (p *poller) scheduleRound(delay time.Duration) {
+	if r := p.replica; p.round == nil && !r.isDeleted && !r.isSuperseded && !r.host.isRevoked() {
+		p.timer.RunWithin(p.reactor.AddJitter(delay))
+	}
+}
+
+func (p *poller) startRound() {
+	r := p.replica
+	round, gossiped := &pollRound{Poll: restart.NewPoll(r.getRoute())}, r.host.table.GetRoute(r.group)
+	p.round = round
+	round.MergeRoute(gossiped)
+	p.askMembers(round, r.getRoute())
+	p.askMembers(round, gossiped)
+	// Only such a poll can admit the replica or lower its required log tail, so it must find any evidence of a rollback.
+	if r.getPhase() == restart.PhaseChecking || r.mayLackEntries() {
+		for _, monitor := range r.host.table.GetMonitors(r.group, polledMonitorCount, polledMonitorCount, p.reactor.IsSuspect) {
+			p.askPeer(round, monitor)
+		}
+	}
+	p.evaluateRound(round)
+}
+
+// isAwaitingVoters reports whether the replica cannot resume without the answer of each voter.
+func (p *poller) isAwaitingVoters() bool {
+	return p.replica.getPhase() == restart.PhaseChecking && !p.replica.check.IsTrusted()
+}
+
+// handleMemberPoll asks an awaited voter that has just shown that it runs. Without that, the voters
+// that started first would stay untrusted for a pollInterval in which their group already serves.
+func (p *poller) handleMemberPoll(member protocol.Member) {
+	switch round := p.round; {
+	case !p.isAwaitingVoters() || p.replica.isSuperseded || member.IsLearner || p.replica.check.HasAnswered(member.Replica):
+	case round == nil:
+		p.timer.RunWithin(0)
+	case !round.HasAnswered(member.Replica) && !slices.Contains(round.repeated, member.Peer):
+		round.repeated = append(round.repeated, member.Peer)
+		p.sendPoll(round, member.Peer)
+	}
+}
+
+// scheduleRetry asks a voter whose call has failed once more, if a silent peer keeps the round running.
+// Until it has that answer, the replica cannot take the place of a voter that fails.
+func (p *poller) scheduleRetry(round *pollRound, peer protocol.PeerID) {
+	member, isMember := round.GetRoute().FindPeer(peer)
+	if !isMember || !p.isAwaitingVoters() || slices.Contains(round.retried, peer) {
+		return
+	}
+	round.retried = append(round.retried, peer)
+	p.reactor.RunAfter(pollInterval/2, func() {
+		if p.round == round && !p.replica.isDeleted && !round.HasAnswered(member.Replica) {
+			p.sendPoll(round, peer)
+		}
+	})
+}
+
+func (p *poller) askMembers(round *pollRound, route protocol.Route) {
+	for _, member := range route.Members {
+		p.askPeer(round, member.Peer)
+	}
+}
+
+// askPeer skips a peer that the round has asked.
+func (p *poller) askPeer(round *pollRound, peer protocol.PeerID) {
+	if !slices.Contains(round.asked, peer) {
+		p.sendPoll(round, peer)
+	}
+}
+
+func (p *poller) sendPoll(round *pollRound, peer protocol.PeerID) {
+	if peer == p.reactor.Self {
+		return
+	}
+	r := p.replica
+	round.asked = append(round.asked, peer)
+	round.pendingCount++
+	query := &protocol.PollReplica{Group: r.group}
+	if r.getPhase() == restart.PhaseChecking && len(r.check.ListAwaitedPeers()) > 0 {
+		query.WaitingBoot = r.boot
+	}
+	reactor.Call(p.reactor, peer, query, pollTimeout, func(answer *protocol.ReplicaState, err error) {
+		round.pendingCount--
+		// An answer that arrives after its round is still evidence.
+		if err == nil && !r.isDeleted {
+			r.mergePolledWatermarks(peer, answer)
+			r.adoptCommit(peer, answer)
+		}
+		if p.round != round || r.isDeleted {
+			return
+		}
+		if err != nil {
+			p.scheduleRetry(round, peer)
+		} else if answer.Route.Group == r.group {
+			r.check.RecordAnswer(round.Poll, r.getRoute().Position, answer)
+			if round.MergeRoute(answer.Route) {
+				r.host.table.MergeRoute(answer.Route)
+				p.askMembers(round, answer.Route)
+			}
+		}
+		p.evaluateRound(round)
+	})
+}
+
+func (p *poller) evaluateRound(round *pollRound) {
+	r := p.replica
+	var decision restart.Decision
+	decision, r.check = restart.Decide(r.check, round.Poll, restart.Facts{
+		Replica: r.id, Phase: r.getPhase(), Route: r.getRoute().Position, Tail: r.getTail(),
+		HasWritten: r.sequence > 0, HasPendingCalls: round.pendingCount > 0,
+	})
+	if decision.Action == restart.ActionAwaitAnswers {
+		return
+	}
+	p.round = nil
+	switch decision.Action {
+	case restart.ActionDelete:
+		r.host.deleteReplica(r)
+		return
+	case restart.ActionSupersede:
+		r.stopRaft()
+		r.isSuperseded = true
+		return
+	case restart.ActionDisqualify:
+		r.disqualifyReplica("another peer has seen the group run, but no voter has an entry")
+	case restart.ActionResume:
+		r.resumeRaft(decision)
+	case restart.ActionPollAgain:
+		p.scheduleRound(pollInterval)
+	}
+	r.saveWatermark()
+}
+
+// GetReplicaState returns what this peer knows about a group.
+func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
+	replica := h.GetReplica(group)
+	if replica == nil {
+		return &protocol.ReplicaState{
+			Route: h.table.GetRoute(group), Watermarks: slices.Clone(h.monitored[group]), MemberWatermarks: slices.Clone(h.monitoredByMembers[group]),
+		}
+	}
+	tail := replica.getTail()
+	return &protocol.ReplicaState{
+		Replica: replica.id, Route: replica.durableRoute, LastTerm: tail.Term, LastIndex: tail.Index,
+		IsRetired: replica.isDisqualified || replica.isForked(), Leader: replica.GetLeaderPeer(), Watermarks: slices.Clone(replica.watermarks), Term: replica.term,
+		IsUntrusted: !replica.check.IsTrusted(), AwaitedPeers: replica.listAwaitedPeers(), IsStalled: h.writer.isStalled(),
+		HasFailedCheck: replica.hasFailedCheck, CommitIndex: replica.commit, CommitTerm: replica.getTerm(replica.commit),
+		AcceptsRollbackEvidence: replica.acceptsRollbackEvidence, Format: replica.machine.GetFormat(),
+	}
+}
+
+func (h *Host) handlePoll(request reactor.Request, query *protocol.PollReplica) {
+	state, replica := h.GetReplicaState(query.Group), h.GetReplica(query.Group)
+	state.SupportedFormat = h.table.GetSupportedFormat(h.reactor.Self)
+	if replica == nil {
+		if h.holder != nil {
+			state.KnownPosition = h.holder.GetKnownPosition(query.Group)
+		}
+		request.Reply(state)
+		return
+	}
+	state.Uplink = h.GetUplink()
+	if member, isMember := replica.getRoute().FindPeer(request.Caller.ID); isMember {
+		replica.poller.handleMemberPoll(member)
+		if replica.leadership != nil {
+			replica.leadership.recordPoll(member.Replica)
+			if query.WaitingBoot != 0 {
+				state.BarrierIndex = replica.leadership.commitBarrier(member.Replica, query.WaitingBoot)
+			}
+		}
+	}
+	request.Reply(state)
+}

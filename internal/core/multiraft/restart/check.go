@@ -1,0 +1,117 @@
+// Package restart decides when a restarted replica may take part in Raft again. It performs no I/O:
+// package multiraft polls the group, and carries out each Decision. spec/restart.pml models the rules.
+//
+// Raft is safe only if no voter forgets an acknowledged entry or a vote. A restored disk forgets both,
+// and a replica cannot tell a restore from a reboot. It is trusted once it knows that its disk lacks
+// nothing that it has acknowledged: it is new, its log reaches its volatile watermark, or it has
+// resumed and its durable log has reached its required tail. The rules are:
+//
+//  1. A trusted replica resumes once a majority of the newest reported configuration, counting itself, has answered.
+//  2. An untrusted replica may have lost an entry that only one other voter has. It therefore resumes once every voter has
+//     answered, or a leader has committed an entry without it since its restart. Its required tail is the freshest
+//     reported log, or that entry.
+//  3. While its log is behind the required tail, it does not campaign, votes only for logs that fresh, and polls again.
+//  4. A vote from before a rollback may still be in flight. It therefore resumes in the highest reported term,
+//     and casts no new vote in that term.
+//  5. A watermark of a write that its disk lacks disqualifies it. The leader then replaces it.
+//
+// The same poll tells a replica without a leader that its group has removed it.
+package restart
+
+import (
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// LogTail identifies the last entry of a log.
+type LogTail struct{ Term, Index uint64 }
+
+// IsBehind compares two logs as Raft does: by term, then by index.
+func (t LogTail) IsBehind(other LogTail) bool {
+	return t.Term < other.Term || t.Term == other.Term && t.Index < other.Index
+}
+
+// answerSet has the last answer of each replica.
+type answerSet map[protocol.ReplicaID]*protocol.ReplicaState
+
+// Check is what one replica has learned about its own disk since it started. The zero value is untrusted.
+type Check struct {
+	isTrusted bool
+
+	// An untrusted replica accumulates the following fields over its polls.
+
+	// requiredLogTail bounds the entries that the replica may have acknowledged and lost. It is zero once the replica is trusted.
+	requiredLogTail LogTail
+	lastAnswers     answerSet
+	highestTerm     uint64
+	hasGroupRun     bool // An earlier poll has set Poll.hasGroupRun, although no voter had an entry.
+	awaitedPeers    []protocol.PeerID
+}
+
+// IsTrusted reports whether the replica's disk is known to lack nothing that the replica has acknowledged.
+func (c *Check) IsTrusted() bool { return c.isTrusted }
+
+// TrustDisk is for a new replica, and for one whose log reaches its volatile watermark.
+func (c *Check) TrustDisk() { c.isTrusted, c.requiredLogTail, c.lastAnswers = true, LogTail{}, nil }
+
+// RecordDurableTail trusts a replica that has resumed, once its durable log has reached the required tail.
+func (c *Check) RecordDurableTail(tail LogTail) {
+	if !c.MayLackEntries(tail) {
+		c.TrustDisk()
+	}
+}
+
+// MayLackEntries reports whether a log that ends at tail may lack an entry that the replica has acknowledged.
+func (c *Check) MayLackEntries(tail LogTail) bool { return tail.IsBehind(c.requiredLogTail) }
+
+// HasAnswered reports whether an untrusted replica retains an answer of voter from an earlier poll.
+func (c *Check) HasAnswered(voter protocol.ReplicaID) bool { return c.lastAnswers[voter] != nil }
+
+// ListAwaitedPeers returns the voters without which the replica could not become trusted, as of its last poll.
+func (c *Check) ListAwaitedPeers() []protocol.PeerID { return slices.Clone(c.awaitedPeers) }
+
+// Poll is the sum of the answers to one round of PollReplica calls.
+type Poll struct {
+	newest      protocol.Route
+	answers     answerSet // Of the replicas that may vote.
+	highestTerm uint64
+	barrier     LogTail // The entry that a leader has committed for this boot, or zero.
+	hasGroupRun bool    // A peer outside the group knows of an entry beyond the replica's configuration.
+}
+
+// NewPoll starts from the replica's own configuration.
+func NewPoll(route protocol.Route) *Poll { return &Poll{newest: route, answers: answerSet{}} }
+
+// GetRoute returns the newest known configuration, whose voters must answer.
+func (p *Poll) GetRoute() protocol.Route { return p.newest }
+
+// MergeRoute reports whether route is newer than any that the poll knew.
+func (p *Poll) MergeRoute(route protocol.Route) (isNewer bool) {
+	isNewer = route.Position > p.newest.Position
+	if isNewer {
+		p.newest = route
+	}
+	return isNewer
+}
+
+// HasAnswered reports whether voter has answered this poll.
+func (p *Poll) HasAnswered(voter protocol.ReplicaID) bool { return p.answers[voter] != nil }
+
+// RecordAnswer adds the answer of a member or a monitor to poll. ownRoute is the position of the replica's configuration.
+func (c *Check) RecordAnswer(poll *Poll, ownRoute protocol.Position, answer *protocol.ReplicaState) {
+	if !answer.IsRetired {
+		poll.answers[answer.Replica] = answer
+	} else if answer.HasFailedCheck && !c.isTrusted {
+		// A restored voter gives this answer until its own poll disqualifies it. Whether it counts must not depend on which poll came first.
+		c.lastAnswers = mergeAnswers(c.lastAnswers, answerSet{answer.Replica: answer})
+	}
+	// The terms of two generations are unrelated.
+	if answer.Route.Position.GetGeneration() == ownRoute.GetGeneration() {
+		poll.highestTerm = max(poll.highestTerm, answer.Term)
+		if answer.BarrierIndex != 0 {
+			poll.barrier = LogTail{answer.Term, answer.BarrierIndex}
+		}
+	}
+	poll.hasGroupRun = poll.hasGroupRun || answer.KnownPosition > ownRoute
+}
