@@ -92,24 +92,24 @@ type SurvivorObject struct {
 	MinVersion         Version // As in Tombstone, or zero.
 	UndecidedTransfers []TransferID
 	KeptVersions       []KnownVersion
-	Limits             VerdictLimits
+	Limits             VersionLimits
 	DoubtedVersions    []Version // As in LedgerSnapshot.
 }
 
-// Verdict is what a rebuilt group may do with one version of an object. Of two verdicts the higher holds.
-type Verdict uint8
+// VersionState is what a rebuilt group may do with one version of an object. Of two states the higher holds.
+type VersionState uint8
 
-// The verdicts.
+// The states of a version.
 const (
-	VerdictCandidate Verdict = iota // The highest candidate is served, and the others are kept.
-	VerdictWithheld                 // It is kept and never served, because a recovery has finished without it.
-	VerdictObsolete                 // Its refusal, its deletion or a successor is known to have committed.
+	VersionCandidate VersionState = iota // The highest candidate is served, and the others are quarantined.
+	VersionWithheld                      // It is quarantined and never served, because a recovery has finished without it.
+	VersionObsolete                      // Its refusal, its deletion or a successor is known to have committed.
 )
 
 // KnownVersion is a version that a ledger lists, with its best copy.
 type KnownVersion struct {
 	Record  Record
-	Verdict Verdict
+	Verdict VersionState
 }
 
 // DiscardVersions makes kept versions obsolete. The reply is an Outcome with one code per version: CodeOK or CodeNotFound.

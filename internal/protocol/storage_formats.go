@@ -33,11 +33,11 @@ type LedgerSnapshot struct {
 	// KeepsVersions means that every member of the rebuilt group supports the following fields. Without it they are zero.
 	KeepsVersions     bool
 	KeptVersions      []KnownVersion // In object ID order, the highest version first.
-	WithheldBelow     Version        // A lower version that the ledger does not list has VerdictWithheld at least.
+	WithheldBelow     Version        // A lower version that the ledger does not list has VersionWithheld at least.
 	AwaitedPeers      []PeerID       // As in RecoveryProgress.
 	AcceptedLossCount int            // As in RecordProgress.
 	ConfirmsAbsence   bool           // As in RecordProgress.
-	UnprovenBelow     Version        // As in VerdictLimits, for every object.
+	UnprovenBelow     Version        // As in VersionLimits, for every object.
 	// HasExtendedEvidence means that every member of the rebuilt group supports the following fields, undecided
 	// outcomes, and the merge of a witness that is not awaited. Without it they are zero.
 	HasExtendedEvidence bool
@@ -60,11 +60,11 @@ type LogSummary struct {
 	LastTerm, LastIndex uint64   // Of the freshest log.
 }
 
-// VerdictLimits make the lower versions of one object VerdictWithheld.
-type VerdictLimits struct {
-	// WithheldBelow excludes VerdictCandidate, because a delete may have ended those versions.
+// VersionLimits make the lower versions of one object VersionWithheld.
+type VersionLimits struct {
+	// WithheldBelow excludes VersionCandidate, because a delete may have ended those versions.
 	WithheldBelow Version
-	// UnprovenBelow excludes a VerdictObsolete that follows only from a version's absence from the ledger.
+	// UnprovenBelow excludes a VersionObsolete that follows only from a version's absence from the ledger.
 	UnprovenBelow Version
 }
 
@@ -72,7 +72,7 @@ type VerdictLimits struct {
 type Tombstone struct {
 	Object     ObjectID
 	MinVersion Version // The lowest version that a store can commit after the delete.
-	Limits     VerdictLimits
+	Limits     VersionLimits
 }
 
 // PendingTransfer is a transfer that was prepared and is neither committed nor aborted.

@@ -48,7 +48,7 @@ func (c *cluster) checkGapsReleased() error {
 
 func (c *cluster) mayLackUnrecoveredCopy(h *host) bool {
 	for _, state := range c.oracle.groups {
-		if h.disk.lacksChecksum && state.ledger.MayHoldUnservedCopy(h.record.ID) {
+		if h.disk.lacksChecksum && state.ledger.GetRecovery().MayHoldUnservedCopy(h.record.ID) {
 			return true
 		}
 	}

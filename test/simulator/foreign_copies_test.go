@@ -517,7 +517,7 @@ func TestNameWithAKeptCopyIsNotFoundAfterADelete(t *testing.T) {
 			c.assertResult(c.deleteFirstObject(), resultOK)
 			c.assertResult(c.readFirstObject(), resultNotFound)
 			c.assertTrue(!c.isListingIncomplete(), "the listing is incomplete after the delete")
-			c.assertTrue(len(c.getLeader().node.Witness.GetLedger(0).ListKeptRecords()) == 1, "the delete has discarded the kept copy")
+			c.assertTrue(len(c.getLeader().node.Witness.GetLedger(0).GetRecovery().ListQuarantinedRecords()) == 1, "the delete has discarded the kept copy")
 		})
 	}
 }
@@ -527,7 +527,7 @@ func TestLostStoreThatARecoveryOnlyKeepsIsRefusedUntilItsDiscard(t *testing.T) {
 	runScript(t, restoreShape, func(c *cluster) {
 		c.recoverAfterLaterStore()
 		c.assertResult(c.readFirstObject(), resultRefused)
-		kept := c.getLeader().node.Witness.GetLedger(0).ListKeptRecords()
+		kept := c.getLeader().node.Witness.GetLedger(0).GetRecovery().ListQuarantinedRecords()
 		c.assertTrue(len(kept) == 1, "the group keeps %d versions, expected 1", len(kept))
 		administrator := c.startClient(protocol.RoleAdministrator)
 		administrator.process.Run(func() {
@@ -725,7 +725,7 @@ func runEqualVersionScenario(c *cluster) {
 		copyCount += len(h.disk.copies)
 		c.assertTrue(len(h.disk.copies) == 0 || !slices.Contains(revoked, h), "peer %s is not salvaged", h)
 	}
-	keptCount := len(c.getLeader().node.Witness.GetLedger(0).ListKeptRecords())
+	keptCount := len(c.getLeader().node.Witness.GetLedger(0).GetRecovery().ListQuarantinedRecords())
 	c.assertTrue(copyCount == len(stored) && keptCount == len(stored)-len(recorded),
 		"%d contents of %d objects have %d copies, of which %d are kept", len(stored), len(recorded), copyCount, keptCount)
 }

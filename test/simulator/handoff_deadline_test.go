@@ -424,7 +424,7 @@ func TestNewWitnessHandsOffAKeptCopyInAPause(t *testing.T) {
 		c.destroyWitnesses()
 		c.endFaults()
 		c.requirePlan().requireFinish()
-		if c.isWitness(holder, 0) && len(c.oracle.groups[0].ledger.ListKeptRecords()) > 0 {
+		if c.isWitness(holder, 0) && len(c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()) > 0 {
 			recruitedCount++
 			c.waitForCondition(15*time.Second, "the witness has no copy", func() bool { return len(holder.disk.copies) == 0 })
 		}

@@ -2,51 +2,51 @@ package simulator
 
 var ledgerMutations = []mutation{
 	{
-		name: "newer label makes a version obsolete", file: "core/ledger/verdicts.go", tests: "CombinedRecoveryFaultSeeds",
-		original: "kept = append(kept, best)", replacement: "",
+		name: "newer label makes a version obsolete", file: "core/ledger/recoverystate/decision.go", tests: "CombinedRecoveryFaultSeeds",
+		original: "quarantined = append(quarantined, best)", replacement: "",
 	},
 	{
-		name: "skipped number discards the survivor's outcomes", file: "core/ledger/recovery.go", tests: "SkipsANumber",
-		original: "if l.applied != 0 && ", replacement: "if replaced = route.Position.GetGeneration() - 1; l.applied != 0 && ",
+		name: "skipped number discards the survivor's outcomes", file: "core/ledger/generations.go", tests: "SkipsANumber",
+		original: "l.recovery.BeginRecovery(replaced,", replacement: "l.recovery.BeginRecovery(route.Position.GetGeneration()-1,",
 	},
 	{
-		name: "compaction ends a foreign verdict", file: "core/ledger/ledger.go", tests: "ForeignCopyOutlasts",
-		original: "l.addForeignTransfers(command.ForeignTransfers)", replacement: "",
+		name: "compaction ends a foreign verdict", file: "core/ledger/wipes.go", tests: "ForeignCopyOutlasts",
+		original: "l.timeline.AddDivergentTransfers(command.ForeignTransfers)", replacement: "",
 	},
 	{
 		name: "recovery ignores a failed precondition", file: "core/ledger/unconfirmed.go", tests: "InterruptedRecoverySeeds",
 		original: "return code == protocol.CodePreconditionFailed || code == protocol.CodeDenied", replacement: "return code == protocol.CodeInternal",
 	},
 	{
-		name: "recovery forgets requests", file: "core/ledger/recovery.go", tests: "InterruptedRecoverySeeds",
-		original: "l.outcomes.horizon, l.keys.horizon = route.Position, route.Position", replacement: "l.outcomes = outcomeWindow{horizon: route.Position}",
+		name: "recovery forgets requests", file: "core/ledger/outcomes/inheritance.go", tests: "InterruptedRecoverySeeds",
+		original: "w.horizon = nextStart", replacement: "*w = Window{horizon: nextStart}",
 	},
 	{
-		name: "ledger under a new replica ID is dropped", file: "core/ledger/merge.go", tests: "InterruptedRecoverySeeds",
-		original: "s.isAwaited(page.Witness) || s.isExtended &&", replacement: "slices.Contains(s.awaitedWitnesses, page.Witness) || false &&",
+		name: "ledger under a new replica ID is dropped", file: "core/ledger/recoverystate/merge.go", tests: "InterruptedRecoverySeeds",
+		original: "s.isAwaited(page.Witness) || s.metadata.isExtended &&", replacement: "slices.Contains(s.merge.awaitedWitnesses, page.Witness) || false &&",
 	},
 	{
-		name: "ledger of an unknown witness is dropped", file: "core/ledger/merge.go", tests: "NoPeerKnows",
-		original: "s.isExtended && s.isClosed", replacement: "false",
+		name: "ledger of an unknown witness is dropped", file: "core/ledger/recoverystate/merge.go", tests: "NoPeerKnows",
+		original: "s.metadata.isExtended && s.progress.isClosed", replacement: "false",
 	},
 	{
-		name: "diverged histories are not compared", file: "core/ledger/merge.go", tests: "DivergedHistorySeeds",
-		original: "l.compareGenerations(page.Histories)", replacement: "_ = page.Histories", ignoresHistoryIDs: true,
+		name: "diverged histories are not compared", file: "core/ledger/recoverystate/merge.go", tests: "DivergedHistorySeeds",
+		original: "s.compareGenerations(page.Histories)", replacement: "_ = page.Histories", ignoresHistoryIDs: true,
 	},
 	{
-		name: "copy is wiped before the other history is merged", file: "core/ledger/merge.go", tests: "DivergedHistorySeeds",
-		original: "return l.IsAwaitingWitness() &&", replacement: "return false &&", ignoresHistoryIDs: true,
+		name: "copy is wiped before the other history is merged", file: "core/ledger/recoverystate/fork_awaited.go", tests: "DivergedHistorySeeds",
+		original: "return s.IsAwaitingWitness() &&", replacement: "return false &&", ignoresHistoryIDs: true,
 	},
 	{
-		name: "unconfirmed delete wipes", file: "core/ledger/recovery.go", tests: "TruncatedDelete",
+		name: "unconfirmed delete wipes", file: "core/ledger/recoverystate/versions.go", tests: "TruncatedDelete",
 		original: "raiseTombstone(id, 0, ", replacement: "raiseTombstone(id, minVersion, ",
 	},
 	{
-		name: "overwrite keeps the inherited versions", file: "core/ledger/recovery.go", tests: "TestRecoverySeeds",
-		original: "delete(l.recovery.kept, id)", replacement: "",
+		name: "overwrite keeps the inherited versions", file: "core/ledger/recoverystate/versions.go", tests: "TestRecoverySeeds",
+		original: "protocol.VersionLimits{})\n\tdelete(s.quarantined, id)", replacement: "protocol.VersionLimits{})",
 	},
 	{
-		name: "merge restores what a fresher survivor saw end", file: "core/ledger/verdicts.go", tests: "MergeOfAnOutdatedWitness",
+		name: "merge restores what a fresher survivor saw end", file: "core/ledger/recoverystate/decision.go", tests: "MergeOfAnOutdatedWitness",
 		original: "best.Verdict = max(best.Verdict, s.", replacement: "best.Verdict = max(0, s.",
 	},
 	{
@@ -54,23 +54,23 @@ var ledgerMutations = []mutation{
 		original: "return protocol.CopyStatusPending", replacement: "return protocol.CopyStatusObsolete",
 	},
 	{
-		name: "quorum read ignores an unapplied commit", file: "core/ledger/conflicts.go", tests: "NoFollowerHasApplied",
+		name: "quorum read ignores an unapplied commit", file: "core/ledger/commands.go", tests: "NoFollowerHasApplied",
 		original: "return slices.Contains(pending.Objects, id)", replacement: "return false",
 	},
 	{
 		name: "delete does not cancel a handoff", file: "core/ledger/writes.go", tests: "ResurrectDeletedObject",
-		original: "l.releaseCopy(target)\n\t\t\tl.cancelOlderStores(target)", replacement: "l.cancelOlderStores(target)",
+		original: "deleted = new(target.Label)\n\t\t\tl.releaseCopy(target)", replacement: "deleted = new(target.Label)",
 	},
 	{
-		name: "store does not cancel a handoff", file: "core/ledger/ledger.go", tests: "UndoOverwrite",
-		original: "l.cancelHandoff(target)", replacement: "",
+		name: "store does not cancel a handoff", file: "core/ledger/wipes.go", tests: "UndoOverwrite",
+		original: "l.transfers.CancelHandoff(target)", replacement: "",
 	},
 	{
-		name: "former holder may prepare", file: "core/ledger/objects.go",
-		original: " && current.Label.Transfer == ref.Transfer && l.getHolder(current) == holder", replacement: "",
+		name: "former holder may prepare", file: "core/ledger/handoffs.go",
+		original: " && current.Label.Transfer == ref.Transfer && l.records.GetHolder(current) == holder", replacement: "",
 	},
 	{
-		name: "no deduplication of writes", file: "core/ledger/outcomes.go", tests: "DelayedDuplicateDelete",
+		name: "no deduplication of writes", file: "core/ledger/outcomes/window.go", tests: "DelayedDuplicateDelete",
 		original: "recorded != nil {", replacement: "recorded != nil && false {",
 	},
 	{
@@ -79,46 +79,46 @@ var ledgerMutations = []mutation{
 	},
 	{
 		name: "recovery treats unknown copies as obsolete", file: "core/ledger/queries.go", tests: "Recovery",
-		original: "return l.getUnrecognizedStatus(ref, current)", replacement: "return protocol.CopyStatusObsolete",
+		original: "return l.recovery.AdjustCopyStatus(ref, current, status)", replacement: "return protocol.CopyStatusObsolete + 0*status",
 	},
 	{
-		name: "spare copy of a damaged record wiped", file: "core/ledger/rescue.go", tests: "SpareCopy",
-		original: "damage == protocol.CodeOK && ", replacement: "",
+		name: "spare copy of a damaged record wiped", file: "core/ledger/handoffs.go", tests: "SpareCopy",
+		original: "current.Damage != protocol.CodeOK || ", replacement: "",
 	},
 	{
-		name: "spare copy of an unverified adoption wiped", file: "core/ledger/rescue.go", tests: "SpareCopy",
-		original: " && !l.isInherited(protocol.Position(transfer))", replacement: "",
+		name: "spare copy of an unverified adoption wiped", file: "core/ledger/recoverystate/normal_path.go", tests: "SpareCopy",
+		original: "isInherited(s, label.Transfer) || ", replacement: "",
 	},
 	{
-		name: "rescue from an overwritten version", file: "core/ledger/rescue.go", tests: "OverwrittenCopy",
+		name: "rescue from an overwritten version", file: "core/ledger/handoffs.go", tests: "OverwrittenCopy",
 		original: " && ref.Version == current.Label.Version", replacement: "",
 	},
 	{
-		name: "command of an earlier recovery accepted", file: "core/ledger/recovery.go", tests: "EarlierRecovery",
+		name: "command of an earlier recovery accepted", file: "core/ledger/recoverystate/commands.go", tests: "EarlierRecovery",
 		original: "case expected != actual:", replacement: "case false:",
 	},
 	{
-		name: "command without a generation accepted", file: "core/ledger/recovery.go", tests: "EarlierRecovery",
+		name: "command without a generation accepted", file: "core/ledger/recoverystate/commands.go", tests: "EarlierRecovery",
 		original: "case expected == 0:", replacement: "case expected == 0:\nreturn nil\ncase false:",
 	},
 	{
-		name: "group opens before every peer was asked", file: "core/ledger/recovery.go", tests: "RefusesUntilEachPeer",
-		original: "progressState{isClosed: true}", replacement: "progressState{}",
+		name: "group opens before every peer was asked", file: "core/ledger/recoverystate/state.go", tests: "RefusesUntilEachPeer",
+		original: "progress{isClosed: true}", replacement: "progress{}",
 	},
 	{
-		name: "outcomes after a pending transfer forgotten", file: "core/ledger/recovery.go", tests: "FollowsAPendingTransfer",
-		original: "state.addHorizons(l.lastStore)", replacement: "",
+		name: "outcomes after a pending transfer forgotten", file: "core/ledger/recoverystate/state.go", tests: "FollowsAPendingTransfer",
+		original: "s.metadata.addHorizons(lastStore)", replacement: "",
 	},
 	{
-		name: "survivor trusted across a skipped generation", file: "core/ledger/recovery.go", tests: "SkippedGeneration",
-		original: "if l.applied != 0 && ", replacement: "if false && ",
+		name: "survivor trusted across a skipped generation", file: "core/ledger/recoverystate/state.go", tests: "SkippedGeneration",
+		original: "; hasMissedGeneration {", replacement: "; hasMissedGeneration && false {",
 	},
 	{
 		name: "unapplied store hides its delete", file: "core/ledger/unconfirmed.go", tests: "UnappliedStore",
 		original: "index = max(index, since.GetIndex())", replacement: "",
 	},
 	{
-		name: "depositor has the rights of a writer", file: "core/ledger/deposits.go", tests: "Depositor",
+		name: "depositor has the rights of a writer", file: "core/ledger/writes.go", tests: "Depositor",
 		original: "role != protocol.RoleDepositor", replacement: "true",
 	},
 }

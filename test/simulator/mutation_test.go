@@ -27,8 +27,8 @@ type mutation struct {
 
 // withoutHistoryIDs removes the evidence of a fork that history IDs give a recovery.
 var withoutHistoryIDs = []mutation{
-	{file: "core/ledger/log_history.go", original: "!l.recovery.isExtended || origin.History == 0 ||", replacement: "true ||"},
-	{file: "core/ledger/recovery.go", original: "l.inheritSpans(projected.logHistory.spanEnds,", replacement: "l.inheritSpans(nil,"},
+	{file: "core/ledger/recoverystate/fork_timelines.go", original: "!s.HasExtendedMetadata() || origin.History == 0 ||", replacement: "true ||"},
+	{file: "core/ledger/generations.go", original: "InheritSpans(projected.ledger.timeline.GetSpans(),", replacement: "InheritSpans(nil,"},
 	{file: "core/multiraft/foreign_copies.go", original: "return rolledBackCount >", replacement: "return false && rolledBackCount >"},
 }
 

@@ -11,7 +11,7 @@ var witnessMutations = []mutation{
 	},
 	{
 		name: "history of a label is ignored", file: "core/witness/foreign_copies.go", tests: "StartsAfterACompaction",
-		original: "if state.LacksCommand(origin.Command) {", replacement: "if false {",
+		original: "if state.GetTimeline().LacksCommand(origin.Command) {", replacement: "if false {",
 	},
 	{
 		name: "merge waits for three voters", file: "core/witness/leadership.go", tests: "OnlySurvivors",

@@ -155,7 +155,7 @@ func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger
 	for _, object := range previous {
 		if object.observedAt != state.position {
 			object.exists, o.replacedAt[object.getCopyKey()] = false, o.cluster.GetNow()
-			object.newest.isDeleted = object.newest.isDeleted || isSameGeneration && !applied.IsRecovering()
+			object.newest.isDeleted = object.newest.isDeleted || isSameGeneration && !applied.GetRecovery().IsRunning()
 		}
 	}
 	o.observeDeletes()
@@ -208,7 +208,7 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 	// A group that awaits a witness may yet learn that a store which it has adopted never committed.
 	// With --accept-stale it awaits none, but still merges the ledger of one that returns before it has opened.
 	state := o.getGroupState(record.Label.Object)
-	mayMerge := state.ledger.IsAwaitingWitness() || o.acceptsStale && state.ledger.IsRecovering() && !state.ledger.GetProgress().IsOpen
+	mayMerge := state.ledger.GetRecovery().IsAwaitingWitness() || o.acceptsStale && state.ledger.GetRecovery().IsRunning() && !state.ledger.GetRecovery().GetProgress().IsOpen
 	isInherited := protocol.Position(record.Label.Version).GetGeneration() < state.position.GetGeneration()
 	if record.Label.Version <= object.newest.ref.Version || !isInherited || !mayMerge {
 		object.newest.observeRecord(record)
@@ -244,7 +244,7 @@ func (o *oracle) checkCommit(object *objectState, record *protocol.Record) {
 	}
 	switch {
 	case protocol.Position(label.Transfer).GetGeneration() < state.position.GetGeneration(),
-		protocol.Position(label.Version).GetGeneration() < state.position.GetGeneration() && state.ledger.IsRecovering() && (!object.exists || label.Version != previous.Version):
+		protocol.Position(label.Version).GetGeneration() < state.position.GetGeneration() && state.ledger.GetRecovery().IsRunning() && (!object.exists || label.Version != previous.Version):
 		c.recordEvent("record recovered")
 	case label.Version > previous.Version:
 		if o.storedValues[getValue(label.Digest)] {

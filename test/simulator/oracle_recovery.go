@@ -34,7 +34,7 @@ func (o *oracle) isProtected(object *objectState) bool {
 // checkRecoveredGroup checks that a rebuilt group answers "not found" for a protected copy only after a delete,
 // never vouches for an older version, and has adopted every protected copy once the recovery has finished.
 func (o *oracle) checkRecoveredGroup(state *groupState) {
-	for _, kept := range state.ledger.ListKeptRecords() {
+	for _, kept := range state.ledger.GetRecovery().ListQuarantinedRecords() {
 		if o.observeVerification(&kept); !o.mayBeKept(kept.Label, state.position) {
 			o.cluster.failRun("P3: copy %+v is kept, although its group knows that its version has ended", kept.Label.GetRef())
 		}
@@ -51,7 +51,7 @@ func (o *oracle) checkRecoveredGroup(state *groupState) {
 		}
 		record, err := state.ledger.GetRecord(id)
 		switch isAbsent := err != nil && err.Code == protocol.CodeNotFound; {
-		case state.ledger.IsAwaitingWitness() && !o.acceptsStale && (err == nil || err.Code != protocol.CodeUnrecovered):
+		case state.ledger.GetRecovery().IsAwaitingWitness() && !o.acceptsStale && (err == nil || err.Code != protocol.CodeUnrecovered):
 			o.cluster.failRun("the group awaits a witness, but answers for object %s with %+v, error %v", id, record.Label.GetRef(), err)
 		case !o.isProtected(object):
 		case err != nil && o.hasOpenDelete(id) && (isObsolete(state.ledger, object.newest.ref) || !object.exists && isKeptVersion(state.ledger, object.newest.ref) || isAbsent && o.isGivenUp(object)):
@@ -59,7 +59,7 @@ func (o *oracle) checkRecoveredGroup(state *groupState) {
 			object.newest.isDeleted = true
 		case object.exists && object.record.Label.Version > object.newest.ref.Version && isKeptVersion(state.ledger, object.newest.ref):
 			// A label without bytes shows a newer version.
-		case !state.ledger.IsRecovering() && record.Label.GetRef() != object.newest.ref:
+		case !state.ledger.GetRecovery().IsRunning() && record.Label.GetRef() != object.newest.ref:
 			o.cluster.failRun("the recovery finished without copy %+v: the record has %+v, error %v", object.newest.ref, record.Label.GetRef(), err)
 		case err == nil && record.Label.Version < object.newest.ref.Version && !o.acceptsStale:
 			o.cluster.failRun("the group vouches for copy %+v, although %+v exists", record.Label.GetRef(), object.newest.ref)
@@ -71,7 +71,7 @@ func (o *oracle) checkRecoveredGroup(state *groupState) {
 
 // isGivenUp reports whether the administrator lets the group answer without the holder of an object's newest copy.
 func (o *oracle) isGivenUp(object *objectState) bool {
-	progress := o.getGroupState(object.newest.ref.Object).ledger.GetProgress()
+	progress := o.getGroupState(object.newest.ref.Object).ledger.GetRecovery().GetProgress()
 	return o.acceptsStale && !progress.IsFinished && !slices.Contains(progress.AskedPeers, o.durableCopies[getCopyKey(object.newest.ref)].record.ID)
 }
 
@@ -87,7 +87,7 @@ func (o *oracle) mayBeKept(label protocol.Label, position protocol.Position) boo
 
 func hasSeenEnd(known *ledger.Ledger, label protocol.Label) bool {
 	store := protocol.CopyRef{Object: label.Object, Transfer: protocol.TransferID(label.Version), Version: label.Version}
-	recorded, _ := known.FindRecordedCopy(store.Object)
+	recorded, _ := known.GetRecords().FindRecordedCopy(store.Object)
 	return recorded.Version != store.Version && isObsolete(known, store) && !isKeptVersion(known, store)
 }
 
@@ -169,7 +169,7 @@ func isObsolete(state *ledger.Ledger, ref protocol.CopyRef) bool {
 }
 
 func isKeptVersion(state *ledger.Ledger, ref protocol.CopyRef) bool {
-	_, err := state.LocateKeptVersion(ref.Object, ref.Version)
+	_, err := state.LocateQuarantinedVersion(ref.Object, ref.Version)
 	return err == nil
 }
 
@@ -233,6 +233,6 @@ func (o *oracle) wouldRecord(rebuilt *ledger.Ledger, holder *host, label protoco
 	o.cluster.assertNoError(err)
 	adoption := &protocol.Adopt{Holder: holder.record.ID, Labels: []protocol.Label{label}}
 	clone.Apply(clone.GetApplied().GetIndex()+1, &protocol.LogEntry{Command: protocol.Operation{Message: adoption}})
-	recorded, _ := clone.FindRecordedCopy(label.Object)
+	recorded, _ := clone.GetRecords().FindRecordedCopy(label.Object)
 	return recorded.Version == label.Version
 }

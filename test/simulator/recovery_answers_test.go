@@ -106,7 +106,7 @@ func TestRecoveryKeepsDeleteThatSurvivorHasNotApplied(t *testing.T) {
 		})
 		c.assertResult(c.deleteFirstObject(), resultOK)
 		c.RunFor(time.Second)
-		c.assertTrue(survivor.node.Witness.GetLedger(0).GetObjectCount() == 1, "the survivor has applied the delete")
+		c.assertTrue(survivor.node.Witness.GetLedger(0).GetRecords().GetObjectCount() == 1, "the survivor has applied the delete")
 		c.destroyWitnesses(survivor)
 		c.endFaults()
 		c.requirePlan().requireFinish()

@@ -46,7 +46,7 @@ func TestEqualVersionsOfTwoHistoriesKeepOneCopyEach(t *testing.T) {
 }
 
 func (c *cluster) getFirstKeptRecord() protocol.Record {
-	return c.listHosts(isLeader)[0].node.Witness.GetLedger(0).ListKeptRecords()[0]
+	return c.listHosts(isLeader)[0].node.Witness.GetLedger(0).GetRecovery().ListQuarantinedRecords()[0]
 }
 
 func TestCheckThatOutlastsTheHandoffOfAnAliasOrdersNoWipe(t *testing.T) {

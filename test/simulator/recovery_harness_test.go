@@ -120,6 +120,6 @@ func (c *cluster) discardKeptVersions() {
 		_, err := requestGroup[*protocol.Outcome](c, run.client, &protocol.DiscardVersions{Versions: []protocol.CopyRef{kept.Label.GetRef()}})
 		c.assertNoError(err)
 	}
-	c.assertTrue(len(c.oracle.groups[0].ledger.ListKeptRecords()) == 0, "the run did not list every kept version: %+v", run.getResult())
+	c.assertTrue(len(c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()) == 0, "the run did not list every kept version: %+v", run.getResult())
 	c.waitUntil(quiescenceTimeout, c.checkQuiescence)
 }

@@ -91,7 +91,7 @@ func (c *cluster) deleteBeforeMajorityLoss(dropsWipe bool) (holder *host) {
 	c.RunFor(5 * time.Second)
 	state := c.getLeader().node.Witness.GetLedger(0)
 	c.destroyWitnesses(c.getLeader())
-	if state.ResetLogHistory(); dropsWipe {
+	if state.GetTimeline().Reset(state.GetApplied()); dropsWipe {
 		state.GetUnconfirmedWipes()[0].Copy.Object = protocol.ObjectID{15: 0xff}
 	}
 	return holder
@@ -153,7 +153,7 @@ func TestSurvivorWithUnknownHistoryKeepsAForeignCopy(t *testing.T) {
 		holder.cutPower()
 		c.restoreBesideRunningPeers(backups, func() { c.prepareLaterStore(stored[0]) })
 		c.destroyWitnesses(backups[0].host)
-		backups[0].host.node.Witness.GetLedger(0).ResetLogHistory()
+		backups[0].host.node.Witness.GetLedger(0).GetTimeline().Reset(backups[0].host.node.Witness.GetLedger(0).GetApplied())
 		c.requirePlan().requireThrough(recovery.StepFinish)
 		holder.startPeer()
 		c.assertLostStoreIsKept(stored)

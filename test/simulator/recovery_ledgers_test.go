@@ -213,8 +213,8 @@ func (c *cluster) recordWriteRequests() *[]protocol.RequestID {
 func (s *recoveryScenario) checkRefusalsAreKept(known *ledger.Ledger) {
 	for pending := range known.IterateTransfers() {
 		for _, item := range pending.Items {
-			recorded, _ := known.FindRecordedCopy(item.Object)
-			actual, _ := s.group.ledger.FindRecordedCopy(item.Object)
+			recorded, _ := known.GetRecords().FindRecordedCopy(item.Object)
+			actual, _ := s.group.ledger.GetRecords().FindRecordedCopy(item.Object)
 			isRefused := item.Precondition.Version != 0 && item.Precondition.Version != recorded.Version
 			s.assertTrue(!isRefused || actual.Version != protocol.Version(pending.ID), "copy %+v is current, although it requires version %d", actual, item.Precondition.Version)
 		}
@@ -302,7 +302,9 @@ func TestKeptCopyRotates(t *testing.T) {
 		c.endFaults()
 		c.requirePlan().requireFinish()
 		c.setRotationPaused(false)
-		getKeptCopy := func() protocol.CopyRef { return c.oracle.groups[0].ledger.ListKeptRecords()[0].Label.GetRef() }
+		getKeptCopy := func() protocol.CopyRef {
+			return c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].Label.GetRef()
+		}
 		for range 3 {
 			previous := getKeptCopy()
 			c.waitForCondition(c.epoch+protocol.GracePeriod, "the kept copy has moved", func() bool {

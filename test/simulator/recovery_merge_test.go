@@ -128,7 +128,7 @@ func (s *recoveryScenario) runUntilAdopted(sleepers []*host) {
 
 // checkKnowledgeIsKept checks that the recovered group has no version that known saw end, and lacks none that known records.
 func (s *recoveryScenario) checkKnowledgeIsKept(known *ledger.Ledger) {
-	for _, kept := range s.group.ledger.ListKeptRecords() {
+	for _, kept := range s.group.ledger.GetRecovery().ListQuarantinedRecords() {
 		s.assertTrue(kept.Label.Version < s.oracle.unprovenBelow || !hasSeenEnd(known, kept.Label), "copy %+v is kept, although a witness knew its version to be gone", kept.Label.GetRef())
 	}
 	for _, id := range s.objects {
@@ -193,7 +193,7 @@ func TestPredecessorOfALostAdoptedStoreStaysOrphanedInTheNextGeneration(t *testi
 		s := &recoveryScenario{injector: &injector{cluster: c}}
 		s.runUntilAdopted([]*host{sleeper, formerHolder})
 		c.waitForCondition(time.Minute, "the group has all its voters", func() bool { return group.route.CountVoters() == c.witnessCount })
-		c.assertTrue(group.ledger.IsAwaitingWitness() && object.record.Label.Version > predecessor.Version,
+		c.assertTrue(group.ledger.GetRecovery().IsAwaitingWitness() && object.record.Label.Version > predecessor.Version,
 			"the record has %+v, expected the aborted store while a witness is awaited", object.record.Label.GetRef())
 
 		receiver.disk.corruptCopy(object.getCopyKey())
@@ -213,7 +213,7 @@ func TestPredecessorOfALostAdoptedStoreStaysOrphanedInTheNextGeneration(t *testi
 		c.assertResult(c.readFirstObject(), resultRefused)
 		holder := formerHolder
 		if c.isWitness(formerHolder, 0) { // A new witness hands off its copies of the group.
-			kept := slices.DeleteFunc(group.ledger.ListKeptRecords(), func(record protocol.Record) bool { return record.Label.Version != predecessor.Version })
+			kept := slices.DeleteFunc(group.ledger.GetRecovery().ListQuarantinedRecords(), func(record protocol.Record) bool { return record.Label.Version != predecessor.Version })
 			c.assertTrue(len(kept) == 1, "the group keeps %d records of version %d, expected 1", len(kept), predecessor.Version)
 			c.assertTrue(len(formerHolder.disk.copies) == 0, "the new witness has %d copies, expected 0", len(formerHolder.disk.copies))
 			predecessor, holder = kept[0].Label.GetRef(), c.hostsByID[kept[0].GetHolder()]

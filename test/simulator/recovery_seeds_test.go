@@ -71,7 +71,7 @@ func (s *recoveryScenario) isMajorityLost() bool {
 }
 
 func (s *recoveryScenario) isRecovered() bool {
-	return !s.isMajorityLost() && !s.group.ledger.IsRecovering()
+	return !s.isMajorityLost() && !s.group.ledger.GetRecovery().IsRunning()
 }
 
 // loseMajority leaves a minority of fresh or stale witnesses, or none, which may be away for a while.

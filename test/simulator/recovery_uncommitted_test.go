@@ -88,13 +88,13 @@ func TestDamagedKeptCopyIsReplacedByAnIntactOne(t *testing.T) {
 		sender.setState(protocol.PeerActive)
 		removeCut := c.isolateHosts(sender)
 		c.RunFor(5 * time.Second)
-		moved := c.oracle.groups[0].ledger.ListKeptRecords()[0].Label.GetRef()
+		moved := c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].Label.GetRef()
 		receiver.disk.corruptCopy(getCopyKey(moved))
 		receiver.process.Run(func() { receiver.node.Holder.ReportDamage(0, protocol.CodeCorrupt, []protocol.CopyRef{moved}) })
 		c.RunFor(5 * time.Second)
 		removeCut()
 		c.waitForCondition(2*time.Minute, "the listed copy is the only intact one", func() bool {
-			return slices.Equal(c.listIntactCopies(acknowledged), []protocol.CopyRef{c.oracle.groups[0].ledger.ListKeptRecords()[0].Label.GetRef()})
+			return slices.Equal(c.listIntactCopies(acknowledged), []protocol.CopyRef{c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].Label.GetRef()})
 		})
 	})
 }
@@ -109,7 +109,7 @@ func TestKeptCopyOfARevokedHolderIsReplacedByItsPredecessor(t *testing.T) {
 		c.endFaults()
 		c.requirePlan().requireFinish()
 		c.RunFor(15 * time.Second) // A holder that has become a witness hands the kept copy on.
-		sender = c.hostsByID[c.oracle.groups[0].ledger.ListKeptRecords()[0].GetHolder()]
+		sender = c.hostsByID[c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].GetHolder()]
 		sender.setState(protocol.PeerDanger)
 		receiver := c.waitForStep(stepCommitSent)
 		sender.setState(protocol.PeerActive)
@@ -120,7 +120,7 @@ func TestKeptCopyOfARevokedHolderIsReplacedByItsPredecessor(t *testing.T) {
 		c.RunFor(5 * time.Second)
 		removeCut()
 		c.waitForCondition(2*time.Minute, "another peer holds the kept version", func() bool {
-			return c.oracle.groups[0].ledger.ListKeptRecords()[0].GetHolder() != receiver.record.ID
+			return c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].GetHolder() != receiver.record.ID
 		})
 	})
 }

@@ -159,7 +159,7 @@ func TestUnfinishedRecoveryWithoutGroupStatusIsReportedAsNoMajority(t *testing.T
 }
 
 func (c *cluster) waitUntilOpen() {
-	c.waitForCondition(time.Minute, "the leader has opened the group", func() bool { return c.oracle.groups[0].ledger.GetProgress().IsOpen })
+	c.waitForCondition(time.Minute, "the leader has opened the group", func() bool { return c.oracle.groups[0].ledger.GetRecovery().GetProgress().IsOpen })
 }
 
 // runWithEachSurvivorRole runs script with the leader as survivor, and again with a follower that has caught up.
@@ -193,7 +193,7 @@ func TestLeaderAsksReturningPeersAndFinishesTheRecovery(t *testing.T) {
 		other.startPeer()
 		c.waitUntilOpen()
 		c.assertFirstObjectIs(1)
-		c.waitForCondition(time.Second, "the recovery has finished", func() bool { return !c.oracle.groups[0].ledger.IsRecovering() })
+		c.waitForCondition(time.Second, "the recovery has finished", func() bool { return !c.oracle.groups[0].ledger.GetRecovery().IsRunning() })
 	})
 }
 
@@ -208,7 +208,7 @@ func TestLeaderAcceptsNoLossOfAPeerThatWasRevokedAfterTheRun(t *testing.T) {
 		c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{holder.record.ID}})
 		c.waitUntilOpen()
 		c.RunFor(time.Minute)
-		c.assertTrue(!c.oracle.groups[0].ledger.GetProgress().ConfirmsAbsence, "the leader has given up the documents of peer %s", holder)
+		c.assertTrue(!c.oracle.groups[0].ledger.GetRecovery().GetProgress().ConfirmsAbsence, "the leader has given up the documents of peer %s", holder)
 		c.resumeRecovery(c.findRunningHost())
 	})
 }
@@ -229,7 +229,7 @@ func TestCreateKeepsTheCopyOfAnUnaskedPeer(t *testing.T) {
 		})
 		c.assertResult(created, resultOK)
 		holder.startPeer()
-		c.waitForCondition(time.Minute, "the recovery has finished", func() bool { return !c.oracle.groups[0].ledger.IsRecovering() })
+		c.waitForCondition(time.Minute, "the recovery has finished", func() bool { return !c.oracle.groups[0].ledger.GetRecovery().IsRunning() })
 		c.RunFor(4 * time.Minute)
 		c.assertFirstObjectIs(created.value)
 		isKept := isKeptVersion(c.oracle.groups[0].ledger, unasked.GetRef()) && holder.disk.checkCopy(unasked.GetRef()) == protocol.CodeOK

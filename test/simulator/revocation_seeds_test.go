@@ -222,7 +222,7 @@ func (s *revocationScenario) isReplacedAmongRevokedPeers(label protocol.Label) b
 	if !exists {
 		return s.oracle.hasOpenDelete(label.Object)
 	}
-	kept, err := s.group.ledger.LocateKeptVersion(label.Object, successor.Version)
+	kept, err := s.group.ledger.LocateQuarantinedVersion(label.Object, successor.Version)
 	return err == nil && successor.Version > label.Version && !s.isAbsent(s.hostsByID[kept.Holder]) && s.hostsByID[kept.Holder].disk.checkCopy(kept.Copy) == protocol.CodeOK
 }
 
@@ -260,7 +260,7 @@ func TestStoreThatCutOffRevokedPeersCommitLateIsSalvagedAndKept(t *testing.T) {
 		c.waitForCondition(time.Minute, "the overwritten copy is wiped", func() bool { return len(c.listIntactCopies(acknowledged)) == 0 })
 		removeCut()
 		s.salvageHosts(salvageable)
-		c.assertTrue(len(s.group.ledger.ListKeptRecords()) == 1, "expected that the group keeps the later version")
+		c.assertTrue(len(s.group.ledger.GetRecovery().ListQuarantinedRecords()) == 1, "expected that the group keeps the later version")
 		c.assertResult(c.readFirstObject(), resultRefused)
 	})
 }

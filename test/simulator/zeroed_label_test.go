@@ -60,13 +60,13 @@ func TestBytesOfAKeptVersionWithAZeroedLabelStay(t *testing.T) {
 		c.destroyWitnesses()
 		c.endFaults()
 		c.requirePlan().requireFinish()
-		kept := c.oracle.groups[0].ledger.ListKeptRecords()[0].Label
+		kept := c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].Label
 		victim.restartWithZeroedLabel(kept.GetRef())
 		c.RunFor(5 * time.Minute)
 		victim.disk.zeroedLabels = nil
 		victim.setState(protocol.PeerDanger)
 		c.waitForCondition(2*time.Minute, "the kept version has moved, and the space is no longer retained", func() bool {
-			return c.oracle.groups[0].ledger.ListKeptRecords()[0].GetHolder() != victim.record.ID && !victim.disk.retainsUnlabelledSpace
+			return c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].GetHolder() != victim.record.ID && !victim.disk.retainsUnlabelledSpace
 		})
 	})
 }

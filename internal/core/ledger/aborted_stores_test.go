@@ -4,13 +4,15 @@ import (
 	"fmt"
 	"testing"
 
+	"custody/internal/core/ledger/outcomes"
+	"custody/internal/core/ledger/transfers"
 	"custody/internal/protocol"
 	"custody/test/testassert"
 )
 
 // displaceOutcomes makes the ledger discard every outcome and key that it has.
 func (f *fixture) displaceOutcomes() {
-	for range maxOutcomeCount + 1 {
+	for range outcomes.MaxCount + 1 {
 		store := f.newStore(peerA, "other")
 		store.Items[0].Key = store.Token.Request
 		applyNext(f.Ledger, peerA, newCommit(applyNext(f.Ledger, writer, store).(*protocol.Prepared).Transfer, "other"))
@@ -72,7 +74,7 @@ func TestLateRetryOfAnAbortedStoreIsAcceptedOnlyIfNothingWasApplied(t *testing.T
 func TestKnownIssueLateRetryOfAnInterruptedStoreStaysUnresolved(t *testing.T) {
 	f := newFixture(t)
 	store := f.abortStore(f.newStore(peerA, "a"))
-	for range maxAbortedIDCount {
+	for range transfers.MaxAbortedIDCount {
 		f.abortStore(f.newStore(peerA, "other"))
 	}
 	f.displaceOutcomes()

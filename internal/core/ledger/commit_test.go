@@ -17,7 +17,7 @@ func newCommit(transfer protocol.TransferID, names ...string) *protocol.Commit {
 func TestShortenedCommitSkipsAnObjectThatIsOverwrittenBeforeItApplies(t *testing.T) {
 	f := newFixture(t)
 	first := f.storeObjects(peerA, "a", "b")
-	shortened := f.ShortenCommit(newCommit(f.prepareHandoff(peerB, 1, first, "a", "b").Transfer, "a", "b"))
+	shortened := f.GetTransfers().ShortenCommit(newCommit(f.prepareHandoff(peerB, 1, first, "a", "b").Transfer, "a", "b"))
 	if !shortened.IsVerified || len(shortened.Objects) > 0 {
 		t.Fatalf("shortened commit is %+v, expected no objects", shortened)
 	}
@@ -29,11 +29,11 @@ func TestShortenedCommitSkipsAnObjectThatIsOverwrittenBeforeItApplies(t *testing
 func TestShortenCommitKeepsAMissingOrWrongDigest(t *testing.T) {
 	f := newFixture(t)
 	handoff := f.prepareHandoff(peerB, 1, f.storeObjects(peerA, "a", "b"), "a", "b").Transfer
-	f.expectCodes(f.applyCommand(peerB, f.ShortenCommit(newCommit(handoff, "a"))), protocol.CodeOK, protocol.CodeCorrupt)
+	f.expectCodes(f.applyCommand(peerB, f.GetTransfers().ShortenCommit(newCommit(handoff, "a"))), protocol.CodeOK, protocol.CodeCorrupt)
 
 	wrong := newCommit(f.prepareStore(f.newStore(peerB, "c", "d")), "c", "d")
 	wrong.Objects[0].Digest[0]++
-	f.expectCodes(f.applyCommand(peerB, f.ShortenCommit(wrong)), protocol.CodeCorrupt, protocol.CodeOK)
+	f.expectCodes(f.applyCommand(peerB, f.GetTransfers().ShortenCommit(wrong)), protocol.CodeCorrupt, protocol.CodeOK)
 }
 
 func TestCallerCannotMarkACommitAsVerified(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"custody/internal/core/ledger/outcomes"
 	"custody/internal/protocol"
 	"custody/test/testassert"
 )
@@ -20,7 +21,7 @@ func TestKeyedDeleteIsFoundAfterItsFirstFailureIsDiscarded(t *testing.T) {
 		return &protocol.Delete{Token: protocol.WriteToken{Request: request, Since: f.GetApplied()}, Object: object, FirstRequest: first}
 	}
 	f.expectCodes(f.applyCommand(writer, newDelete(first)), protocol.CodeNotFound)
-	for range maxOutcomeCount - 2 {
+	for range outcomes.MaxCount - 2 {
 		storeObject("a")
 	}
 	f.expectCodes(f.applyCommand(writer, newDelete(first.DeriveNext())), protocol.CodeOK)
@@ -45,7 +46,7 @@ func TestKnownIssueEarlierLeaderMissesTheSuccessOfAKeyedDelete(t *testing.T) {
 		return f.applyCommand(writer, command).(*protocol.Outcome)
 	}
 	f.expectCodes(deleteObject(first), protocol.CodeNotFound)
-	for range maxOutcomeCount - 2 {
+	for range outcomes.MaxCount - 2 {
 		storeObject()
 	}
 	f.expectCodes(deleteObject(first.DeriveNext()), protocol.CodeOK)
@@ -54,7 +55,7 @@ func TestKnownIssueEarlierLeaderMissesTheSuccessOfAKeyedDelete(t *testing.T) {
 		replayViolation = fmt.Errorf("a repetition of the applied key returned %s, expected ok", code)
 	}
 	storeObject()
-	if deleteObject(first); f.findObject(object) == nil {
+	if deleteObject(first); f.records.FindObject(object) == nil {
 		repetitionViolation = errors.New("the key deleted a second version, one write after its success")
 	}
 	testassert.ExpectKnownIssue(t, replayViolation)

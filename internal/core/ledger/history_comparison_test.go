@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"custody/internal/core/ledger/outcomes"
 	"custody/internal/protocol"
 	"custody/test/testassert"
 )
@@ -18,8 +19,8 @@ func (f *fixture) cloneFixture() *fixture {
 // mergeLedger merges other, which has the unconfirmed entries of log, into the rebuilt group of f.
 func (f *fixture) mergeLedger(other *fixture, log UnconfirmedLog) {
 	witness := protocol.Member{Peer: witnessPeer, Replica: 1}
-	f.AwaitWitnesses([]protocol.Member{witness})
-	for _, page := range testassert.RequireValue(other.CreateMergePages(witness, log)) {
+	f.GetRecovery().AwaitWitnesses([]protocol.Member{witness})
+	for _, page := range other.CreateMergePages(witness, log) {
 		f.applyCommand(witnessPeer, page)
 	}
 }
@@ -61,7 +62,7 @@ func TestSilenceOfAnotherHistoryEndsNoStoreOfTheFreshestLog(t *testing.T) {
 				intact.leadership, restored.leadership = 1, 2
 
 				lost := intact.prepareStore(intact.newStore(peerB, "lost"))
-				prepared := intact.GetLastCommand()
+				prepared := intact.GetTimeline().GetLastCommand()
 				commit := protocol.LogEntry{Caller: protocol.Caller{ID: peerB}, Proposal: 1 << 32, Command: protocol.Operation{Message: newCommit(lost, "lost")}}
 				log := UnconfirmedLog{LastTerm: 3, Entries: []protocol.LogEntry{commit}}
 				for range fillerCount {
@@ -90,8 +91,8 @@ func TestForkIsFoundBehindASurvivorThatHasAppliedNoneOfIt(t *testing.T) {
 	lagging.beginGenerationWithLog(UnconfirmedLog{LastTerm: 2, Entries: slices.Repeat([]protocol.LogEntry{newFiller(2)}, 4)})
 	lagging.mergeLedger(restored, UnconfirmedLog{LastTerm: 2})
 	lagging.mergeLedger(intact, UnconfirmedLog{LastTerm: 3})
-	lagging.adoptStore("lost", intact.GetLastCommand())
-	lagging.expectKeptStore("lost", intact.GetLastCommand())
+	lagging.adoptStore("lost", intact.GetTimeline().GetLastCommand())
+	lagging.expectKeptStore("lost", intact.GetTimeline().GetLastCommand())
 }
 
 // Each survivor has a prefix of one log, and one also has entries of a deposed leader.
@@ -111,7 +112,7 @@ func TestSurvivorsOfOneHistoryShowNoFork(t *testing.T) {
 		if appliedCount == 4 {
 			survivors = append(survivors, survivor{f.cloneFixture(), UnconfirmedLog{3, []protocol.LogEntry{{}, newFiller(4), newFiller(4), newFiller(4)}}})
 			withoutHistory := f.cloneFixture()
-			withoutHistory.ResetLogHistory()
+			withoutHistory.GetTimeline().Reset(withoutHistory.GetApplied())
 			survivors = append(survivors, survivor{withoutHistory, UnconfirmedLog{terms[5], entries[4:5]}})
 		}
 		if index := f.applied.GetIndex() + 1; appliedCount < len(entries) && entries[appliedCount].Command.Message != nil {
@@ -125,8 +126,8 @@ func TestSurvivorsOfOneHistoryShowNoFork(t *testing.T) {
 			rebuilt := first.cloneFixture()
 			rebuilt.beginGenerationWithLog(first.log)
 			rebuilt.mergeLedger(second.fixture, second.log)
-			if rebuilt.mergeLedger(f, UnconfirmedLog{LastTerm: 6}); rebuilt.recovery.uncomparedBelow != 0 {
-				t.Fatalf("survivors %d and %d have raised uncomparedBelow to %d, expected 0", firstIndex, secondIndex, rebuilt.recovery.uncomparedBelow)
+			if rebuilt.mergeLedger(f, UnconfirmedLog{LastTerm: 6}); decodeSections(t, rebuilt.Ledger).UncomparedBelow != 0 {
+				t.Fatalf("survivors %d and %d have raised uncomparedBelow to %d, expected 0", firstIndex, secondIndex, decodeSections(t, rebuilt.Ledger).UncomparedBelow)
 			}
 		}
 	}
@@ -137,9 +138,9 @@ func TestOutdatedSurvivorKeepsAStoreThatAResumedLeaderHasLost(t *testing.T) {
 	intact := newFixture(t)
 	resumed := intact.cloneFixture()
 	lost := intact.prepareStore(intact.newStore(peerB, "lost"))
-	prepared := intact.GetLastCommand()
+	prepared := intact.GetTimeline().GetLastCommand()
 	intact.commitObjects(peerB, lost, "lost")
-	resumed.applyWrites(2 * maxOutcomeCount)
+	resumed.applyWrites(2 * outcomes.MaxCount)
 	resumed.storeObjects(peerA, "later")
 	resumed.beginGeneration()
 	resumed.mergeLedger(intact, UnconfirmedLog{})
@@ -157,7 +158,7 @@ func TestKnownIssueCancelledCopyOfAPartlyCommittedStoreBlocksItsName(t *testing.
 	f.expectCodes(f.commitObjects(peerB, batch, "committed", "cancelled"), protocol.CodeOK, protocol.CodeSuperseded)
 	survivor.beginGeneration()
 	survivor.applyCommand(writer, &protocol.Adopt{
-		Holder: peerB, Labels: []protocol.Label{newLabel("cancelled", batch, batch)}, Origins: []protocol.HistoryPoint{f.GetLastCommand()},
+		Holder: peerB, Labels: []protocol.Label{newLabel("cancelled", batch, batch)}, Origins: []protocol.HistoryPoint{f.GetTimeline().GetLastCommand()},
 	})
 	survivor.openGroup()
 	survivor.applyCommand(writer, &protocol.FinishRecovery{})
@@ -170,7 +171,7 @@ func TestKnownIssueCancelledCopyOfAPartlyCommittedStoreBlocksItsName(t *testing.
 
 func TestAssumedForkConflictsWithAReadOfAKeptObject(t *testing.T) {
 	f := newFixture(t)
-	if id := getObjectID("a"); !f.MayChangeRecord(&protocol.ConfirmWipes{AssumesFork: true}, id) || f.MayChangeRecord(&protocol.ConfirmWipes{}, id) {
+	if id := getObjectID("a"); !f.findConflictTest(&protocol.ConfirmWipes{AssumesFork: true})(id) || f.findConflictTest(&protocol.ConfirmWipes{}) != nil {
 		t.Error("expected a ConfirmWipes to conflict with a read if and only if it has AssumesFork")
 	}
 }
@@ -188,8 +189,8 @@ func TestRepeatedRecoveriesLeaveOneHorizonForEachGeneration(t *testing.T) {
 		f.mergeLedger(behind, UnconfirmedLog{})
 		f.openGroup()
 		f.applyCommand(writer, &protocol.FinishRecovery{})
-		if f.expectCopyStatus("a", deleted, deleted, obsolete); len(f.recovery.horizons) != generationCount {
-			t.Fatalf("the ledger has %d horizons, expected %d", len(f.recovery.horizons), generationCount)
+		if f.expectCopyStatus("a", deleted, deleted, obsolete); len(decodeSections(t, f.Ledger).RecoveryHorizons) != generationCount {
+			t.Fatalf("the ledger has %d horizons, expected %d", len(decodeSections(t, f.Ledger).RecoveryHorizons), generationCount)
 		}
 	}
 }
@@ -198,14 +199,14 @@ func TestKnownIssueLedgerOfAnEarlierGenerationKeepsAnOverwrittenCopy(t *testing.
 	f := newFixture(t)
 	overwritten := f.storeObjects(peerA, "a")
 	f.storeObjects(peerB, "a")
-	pages := testassert.RequireValue(f.CreateMergePages(protocol.Member{Peer: witnessPeer, Replica: 1}, UnconfirmedLog{}))
+	pages := f.CreateMergePages(protocol.Member{Peer: witnessPeer, Replica: 1}, UnconfirmedLog{})
 	f.beginGeneration()
 	f.beginGeneration()
 	f.expectCopyStatus("a", overwritten, overwritten, obsolete)
 	f.applyCommand(witnessPeer, pages[0])
 	f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{newLabel("a", overwritten, overwritten)}})
 	var violation error
-	if kept := f.ListKeptRecords(); len(kept) > 0 {
+	if kept := f.GetRecovery().ListQuarantinedRecords(); len(kept) > 0 {
 		violation = fmt.Errorf("version %d is kept, although every survivor knows its overwrite", kept[0].Label.Version)
 	}
 	testassert.ExpectKnownIssue(t, violation)

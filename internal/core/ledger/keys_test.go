@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"custody/internal/core/ledger/outcomes"
 	"custody/internal/protocol"
 )
 
@@ -51,7 +52,7 @@ func TestRequestOlderThanDiscardedKeyHasUnknownOutcomeUnlessPending(t *testing.T
 	f.prepareStore(stalled)
 	f.commitObjects(peerA, f.prepareStore(f.newKeyedStore(peerA, "a")), "a")
 	names := make([]string, protocol.MaxBatchCount)
-	for batchIndex := range maxOutcomeCount / len(names) {
+	for batchIndex := range outcomes.MaxCount / len(names) {
 		f.expectCodes(f.applyCommand(writer, delayed), protocol.CodeAlreadyApplied)
 		for index := range names {
 			names[index] = fmt.Sprint(batchIndex, index)

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"custody/internal/protocol"
-	"custody/test/testassert"
 )
 
 var adoptionSeedCount = flag.Uint64("adoption-seed-count", 5000, "number of seeds of TestLateAdoptionRecordsNoWipedCopy")
@@ -36,7 +35,7 @@ func newAdoptionModel(t *testing.T, seed uint64) *adoptionModel {
 	originCount, mergedCount := m.random.IntN(len(h.snapshots)), m.random.IntN(len(h.snapshots))
 	m.steps = append(m.steps, fmt.Sprintf("the survivors have applied %d and %d entries", originCount, mergedCount))
 	m.Ledger, m.copies = startGeneration(decodeLedger(t, h.snapshots[originCount]), UnconfirmedLog{}), slices.Clone(h.copies)
-	first := testassert.RequireValue(decodeLedger(t, h.snapshots[mergedCount]).CreateMergePages(m.recovery.awaitedWitnesses[0], UnconfirmedLog{}))[0]
+	first := decodeLedger(t, h.snapshots[mergedCount]).CreateMergePages(m.recovery.GetProgress().AwaitedWitnesses[0], UnconfirmedLog{})[0]
 	last := *first
 	first.End = protocol.ObjectID{0xff}
 	last.Start, last.Objects = first.End, nil
@@ -94,8 +93,12 @@ func TestLateAdoptionRecordsNoWipedCopy(t *testing.T) {
 		m := newAdoptionModel(t, seed)
 		for stepCount := 0; stepCount < 150 && len(m.copies) > 0; stepCount++ {
 			m.runStep()
-			for _, known := range m.getSource(getObjectID(modelName), m.findObject(getObjectID(modelName))).versions {
-				if record := known.Record; record.Damage == protocol.CodeOK && known.Verdict != protocol.VerdictObsolete && !slices.Contains(m.copies, record.Label) {
+			listed := m.recovery.ListQuarantinedRecords()
+			for record := range m.IterateRecords() {
+				listed = append(listed, *record)
+			}
+			for _, record := range listed {
+				if record.Damage == protocol.CodeOK && !slices.Contains(m.copies, record.Label) {
 					t.Fatalf("seed %d: the ledger lists the wiped copy %+v as intact after\n%s", seed, record.Label.GetRef(), strings.Join(m.steps, "\n"))
 				}
 			}

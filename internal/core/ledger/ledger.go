@@ -7,117 +7,53 @@
 //   - An object has at most one pending handoff. A store or delete cancels it.
 //   - An obsolete copy never becomes current or pending in the same generation.
 //     A rescue is no exception: it is a handoff that makes a new copy from a spare one.
+//
+// The subpackages each own one part of the state. This package has the commands and queries that span several parts.
+// commands.go says what a new command needs.
 package ledger
 
 import (
-	"slices"
+	"time"
 
-	"github.com/tidwall/btree"
-
+	"custody/internal/core/ledger/outcomes"
+	"custody/internal/core/ledger/records"
+	"custody/internal/core/ledger/recoverystate"
+	"custody/internal/core/ledger/timeline"
+	"custody/internal/core/ledger/transfers"
 	"custody/internal/protocol"
 )
 
-const (
-	maxPendingTransferCount = 1024
-	maxOutcomeCount         = 4096
-	maxUnconfirmedWipeCount = 4096
-)
-
-// Ledger is the replicated state of one group. It is not safe for concurrent use.
+// Ledger is the replicated state of one group. It implements statemachine.StateMachine, and is not safe for concurrent use.
 type Ledger struct {
 	applied protocol.Position
 	route   protocol.Route
 	format  protocol.FormatVersion
 
-	// A record is an object, the history that it shares with its batch, and its details.
-	index     *btree.BTreeG[indexEntry]
-	objects   slab[objectIndex, object]
-	histories historyTable
-	details   detailsArena
+	records   *records.Table
+	transfers *transfers.Table
+	requests  outcomes.Window // Of stores and deletes.
+	keys      outcomes.Window // Of the applied store items that have a key.
+	wipes     wipeList
+	timeline  timeline.Timeline
+	recovery  *recoverystate.State // Nil in generation 0.
 
-	transfers []*transfer // Pending, in ID order.
-	outcomes  outcomeWindow
-	keys      outcomeWindow              // Of the applied store items that have a key.
-	wipes     []protocol.UnconfirmedWipe // Oldest first.
-	recovery  recoveryState
-
-	logHistory logHistory
-
-	byteCount        int64 // Sum of the current copies' sizes.
-	namedCount       int
-	unrecoveredCount int64
 	handoffCount     uint64
 	handoffByteCount uint64
 
 	// These fields are not replicated state.
-	commitObserver func(protocol.Event)
-	encoders       []*SnapshotEncoder
-	searchedID     protocol.ObjectID
-	lastOutcome    protocol.Position
-	entryTime      protocol.Timestamp
-	droppedWipes   map[protocol.PeerID]DroppedWipe
-	// lastStore bounds the versions that this log has created: it is the position of its last PrepareStore, or else of its snapshot.
-	lastStore     protocol.Position
-	abortedStores abortedStoreWindow
-}
-
-// DroppedWipe is the last entry that removed a copy of some holder from the full list of unconfirmed wipes.
-type DroppedWipe struct {
-	Position protocol.Position
-	Time     protocol.Timestamp
+	entryTime   protocol.Timestamp // Of the last command.
+	lastOutcome protocol.Position  // Of the last command other than a store that may have made a version obsolete.
 }
 
 // New returns an empty ledger whose applied position is that of route.
 func New(route protocol.Route) *Ledger {
-	l := &Ledger{applied: route.Position, route: route, lastStore: route.Position}
-	l.ResetLogHistory()
-	l.index = btree.NewBTreeGOptions(l.isEntryLess, btree.Options{NoLocks: true})
+	l := &Ledger{applied: route.Position, route: route, records: records.NewTable()}
+	l.transfers = transfers.NewTable(l.GetApplied)
+	l.timeline.Reset(l.applied)
+	if l.applied.GetGeneration() > 0 {
+		l.recovery = l.getRecoveryOrEmpty()
+	}
 	return l
-}
-
-// Apply executes the committed entry at a Raft index and returns the command's reply.
-func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message {
-	l.Skip(index)
-	l.histories.recent, l.entryTime = nil, entry.Time
-	l.logHistory.recordCommand(l.applied, entry)
-	if !l.KeepsVersions() {
-		if reply := l.replayLegacyEntry(entry); reply != nil {
-			return reply
-		}
-	}
-	switch command := entry.Command.Message.(type) {
-	case *protocol.PrepareHandoff:
-		return l.prepareHandoff(entry, command)
-	case *protocol.PrepareStore:
-		return l.prepareStore(entry, command)
-	case *protocol.Commit:
-		return l.commitTransfer(entry, command)
-	case *protocol.Abort:
-		return l.abortTransfer(entry.Caller.ID, command)
-	case *protocol.Delete:
-		return l.deleteObject(command)
-	case *protocol.ReportDamage:
-		return l.recordDamage(entry.Caller.ID, command)
-	case *protocol.ConfirmWipes:
-		return l.confirmWipes(command)
-	case *protocol.Adopt:
-		return l.adoptCopies(entry.Time, command)
-	case *protocol.RecordProgress:
-		return l.recordProgress(command)
-	case *protocol.MergeSurvivor:
-		return l.mergeSurvivor(command, l.mergeVersions)
-	case *protocol.DiscardVersions:
-		return l.discardVersions(command)
-	case *protocol.Describe:
-		return l.describeObject(command)
-	case *protocol.FinishRecovery:
-		return l.finishRecovery()
-	case *protocol.RaiseFormat:
-		l.RaiseFormat(command.Version)
-		return &protocol.Done{}
-	default:
-		return protocol.NewError(protocol.CodeInvalid, "%s is not a command", protocol.GetMessageName(command))
-	}
 }
 
 // Skip advances the applied position over an entry that carries no command.
@@ -131,42 +67,30 @@ func (l *Ledger) SetMembers(index uint64, members []protocol.Member) {
 	l.route = protocol.Route{Group: l.route.Group, Position: l.applied, Members: members}
 }
 
-// ObserveCommits sets a callback, or nil, that Apply runs for each new custody epoch.
-func (l *Ledger) ObserveCommits(observer func(protocol.Event)) { l.commitObserver = observer }
+// AdvanceClock takes a reading of the monotonic clock. From the first call on, one must precede each Apply.
+func (l *Ledger) AdvanceClock(now time.Duration) { l.records.AdvanceClock(now) }
 
-// releaseCopy cancels the handoff of a copy that is about to be replaced or deleted, and lists it for wiping.
-func (l *Ledger) releaseCopy(target *object) {
-	l.cancelHandoff(target)
-	if len(l.wipes) == maxUnconfirmedWipeCount {
-		if l.droppedWipes == nil {
-			l.droppedWipes = map[protocol.PeerID]DroppedWipe{}
-		}
-		l.droppedWipes[l.wipes[0].Holder] = DroppedWipe{l.applied, l.entryTime}
-		l.wipes = l.wipes[1:]
-	}
-	l.wipes = append(l.wipes, protocol.UnconfirmedWipe{Holder: l.getHolder(target), Copy: target.Label.GetRef()})
+// GetApplied returns the position of the last applied entry.
+func (l *Ledger) GetApplied() protocol.Position { return l.applied }
+
+// GetRoute returns the last applied configuration.
+func (l *Ledger) GetRoute() protocol.Route { return l.route }
+
+// GetLastOutcome returns the position of the last entry that may have made a version obsolete, or zero if none followed the snapshot.
+func (l *Ledger) GetLastOutcome() protocol.Position {
+	return max(l.lastOutcome, l.transfers.GetLastStoreEnd())
 }
 
-func (l *Ledger) confirmWipes(command *protocol.ConfirmWipes) protocol.Message {
-	confirmed := make(map[protocol.CopyRef]bool, len(command.Copies))
-	for _, ref := range command.Copies {
-		confirmed[ref] = true
-	}
-	l.wipes = slices.DeleteFunc(l.wipes, func(wipe protocol.UnconfirmedWipe) bool { return confirmed[wipe.Copy] })
-	l.addForeignTransfers(command.ForeignTransfers)
-	if command.AssumesFork {
-		l.AssumeFork()
-	}
-	return &protocol.Done{}
-}
+// The next four methods return parts of the ledger for queries. Only Apply may change their replicated state.
 
-func (l *Ledger) recordDamage(holder protocol.PeerID, command *protocol.ReportDamage) protocol.Message {
-	for _, ref := range command.Copies {
-		if held := l.findObject(ref.Object); l.isHeld(held, holder, ref) {
-			l.setDamage(held, command.Damage)
-		} else if kept := findVersion(l.recovery.kept[ref.Object], ref.Version); kept != nil && kept.Record.Label.Transfer == ref.Transfer && kept.Record.GetHolder() == holder {
-			kept.Record.Damage = command.Damage
-		}
-	}
-	return l.CheckCopies(command.Copies)
-}
+// GetRecords returns the custody records. Unlike GetRecord, its lookups ignore whether a recovery can vouch for a record.
+func (l *Ledger) GetRecords() *records.Table { return l.records }
+
+// GetTransfers returns the pending transfers.
+func (l *Ledger) GetTransfers() *transfers.Table { return l.transfers }
+
+// GetTimeline returns what identifies the applied entries.
+func (l *Ledger) GetTimeline() *timeline.Timeline { return &l.timeline }
+
+// GetRecovery returns nil in generation 0. The queries of a nil State describe a group that was never rebuilt.
+func (l *Ledger) GetRecovery() *recoverystate.State { return l.recovery }

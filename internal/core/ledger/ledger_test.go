@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/core/ledger/outcomes"
 	"custody/internal/protocol"
 )
 
@@ -255,7 +256,7 @@ func TestRetriedWriteAppliesOnce(t *testing.T) {
 	}
 	f.expectCopyStatus("a", latest, latest, current)
 
-	for range maxOutcomeCount {
+	for range outcomes.MaxCount {
 		f.Apply(f.GetApplied().GetIndex()+1, &protocol.LogEntry{Command: protocol.Operation{Message: &protocol.Delete{Token: f.newToken()}}})
 	}
 	f.expectCodes(f.applyCommand(writer, deletion), protocol.CodeOutcomeUnknown)
@@ -341,10 +342,10 @@ func TestListingPagesCoverEveryRecordOnce(t *testing.T) {
 	const fileCount = 6000
 	for index := range fileCount {
 		name := string(rune(index + 'a'))
-		f.insertObject(protocol.Record{Label: protocol.Label{Object: getObjectID(name)}, Name: sealName("bucket", name)})
+		f.records.InsertObject(protocol.Record{Label: protocol.Label{Object: getObjectID(name)}, Name: sealName("bucket", name)})
 	}
-	f.insertObject(protocol.Record{Label: protocol.Label{Object: getObjectID("nested")}, Name: sealName("bucket", "directory", "file")})
-	f.insertObject(protocol.Record{Label: protocol.Label{Object: getObjectID("outside")}, Name: sealName("bucket2", "file")})
+	f.records.InsertObject(protocol.Record{Label: protocol.Label{Object: getObjectID("nested")}, Name: sealName("bucket", "directory", "file")})
+	f.records.InsertObject(protocol.Record{Label: protocol.Label{Object: getObjectID("outside")}, Name: sealName("bucket2", "file")})
 
 	query := &protocol.ListRecords{Prefix: sealName("bucket"), Shallow: true}
 	var recordCount, pageCount int

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"custody/internal/protocol"
-	"custody/test/testassert"
 )
 
 func TestGenerationOfTheEarlierReleaseReplaysWithItsRules(t *testing.T) {
@@ -18,15 +17,18 @@ func TestGenerationOfTheEarlierReleaseReplaysWithItsRules(t *testing.T) {
 	f.deleteObject("deleted")
 	moved := f.prepareHandoff(peerB, 1, first, "a").Transfer
 	f.commitObjects(peerB, moved, "a")
-	pages := testassert.RequireValue(f.CreateMergePages(witness, UnconfirmedLog{}))
+	pages := f.CreateMergePages(witness, UnconfirmedLog{})
 	f.Ledger = origin
 	f.beginGeneration()
-	f.recovery.kept = nil
-	f.AwaitWitnesses([]protocol.Member{witness})
+	sections := decodeSections(t, f.Ledger)
+	sections.KeepsVersions, f.recovery = false, nil
+	f.recovery = f.getRecoveryOrEmpty()
+	f.recovery.ReadSnapshot(sections)
+	f.GetRecovery().AwaitWitnesses([]protocol.Member{witness})
 
 	expectAdoption("a", 20, 20, protocol.CodeSuperseded)
 	f.applyCommand(witnessPeer, pages[0])
-	if recorded, _ := f.FindRecordedCopy(getObjectID("a")); recorded.Transfer != moved {
+	if recorded, _ := f.GetRecords().FindRecordedCopy(getObjectID("a")); recorded.Transfer != moved {
 		t.Fatalf("the merge recorded transfer %d, expected %d", recorded.Transfer, moved)
 	}
 	expectAdoption("deleted", first, first, protocol.CodeSuperseded)

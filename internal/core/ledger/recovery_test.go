@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"custody/internal/core/ledger/recoverystate"
 	"custody/internal/protocol"
-	"custody/test/testassert"
 )
 
 func newDeleteLog(deletes []*protocol.Delete) (log UnconfirmedLog) {
@@ -136,7 +136,7 @@ func TestEpochsOfARebuiltGroupExceedThoseOfTheLostOne(t *testing.T) {
 	f.adoptLabel(peerB, newLabel("unrecorded", first+20, first+20))
 	f.openGroup()
 	f.storeObjects(peerC, "overwritten", "created")
-	for name, expected := range map[string]uint64{"recorded": epochsPerGeneration + 1, "unrecorded": epochsPerGeneration + 1, "overwritten": epochsPerGeneration + 1, "created": 1} {
+	for name, expected := range map[string]uint64{"recorded": recoverystate.EpochsPerGeneration + 1, "unrecorded": recoverystate.EpochsPerGeneration + 1, "overwritten": recoverystate.EpochsPerGeneration + 1, "created": 1} {
 		if actual := f.expectLookup(name, protocol.CodeOK).Epoch; actual != expected {
 			t.Errorf("%s is in epoch %d, expected %d", name, actual, expected)
 		}
@@ -147,12 +147,12 @@ func TestAssumedForkKeepsASecondContentOfOneVersion(t *testing.T) {
 	f := newFixture(t)
 	first := f.storeObjects(peerA, "a")
 	f.beginGeneration()
-	f.AssumeFork()
+	f.GetRecovery().AssumeFork()
 	other := newLabel("a", first, first)
 	other.Digest[0]++
 	f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{newLabel("a", first, first)}})
 	f.applyCommand(writer, &protocol.Adopt{Holder: peerB, Labels: []protocol.Label{other}})
-	if kept := f.ListKeptRecords(); len(kept) != 1 || kept[0].Label.Digest != other.Digest || kept[0].GetHolder() != peerB {
+	if kept := f.GetRecovery().ListQuarantinedRecords(); len(kept) != 1 || kept[0].Label.Digest != other.Digest || kept[0].GetHolder() != peerB {
 		t.Errorf("the kept records are %+v, expected the second content", kept)
 	}
 }
@@ -163,13 +163,13 @@ func TestAssumedForkKeepsTheDeleteOfAMergedLedger(t *testing.T) {
 	current.deleteObject("a")
 	witness := protocol.Member{Peer: witnessPeer, Replica: 7}
 	behind.beginGeneration()
-	behind.AssumeFork()
-	behind.AwaitWitnesses([]protocol.Member{witness})
-	for _, page := range testassert.RequireValue(current.CreateMergePages(witness, UnconfirmedLog{})) {
+	behind.GetRecovery().AssumeFork()
+	behind.GetRecovery().AwaitWitnesses([]protocol.Member{witness})
+	for _, page := range current.CreateMergePages(witness, UnconfirmedLog{}) {
 		behind.applyCommand(witnessPeer, page)
 	}
 	behind.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{newLabel("a", deleted, deleted)}})
-	if count := len(behind.ListRecords(&protocol.ListRecords{}).Records); count != 0 || behind.IsAwaitingWitness() {
+	if count := len(behind.ListRecords(&protocol.ListRecords{}).Records); count != 0 || behind.GetRecovery().IsAwaitingWitness() {
 		t.Errorf("the group has %d records, expected a finished merge and none", count)
 	}
 }
@@ -178,7 +178,7 @@ func TestRescueOfAnotherContentOpensNoTransfer(t *testing.T) {
 	f := newFixture(t)
 	first := f.storeObjects(peerA, "a")
 	f.beginGeneration()
-	f.AssumeFork()
+	f.GetRecovery().AssumeFork()
 	other := newLabel("a", first, first)
 	f.applyCommand(writer, &protocol.Adopt{Holder: peerA, Labels: []protocol.Label{other}})
 	other.Digest[0]++
@@ -193,12 +193,12 @@ func TestEachFurtherContentOfOneVersionIsKept(t *testing.T) {
 		f := newFixture(t)
 		first := f.storeObjects(peerA, "a")
 		if f.beginGeneration(); isForkAssumed {
-			f.AssumeFork()
+			f.GetRecovery().AssumeFork()
 		}
 		label := newLabel("a", first, first)
 		expectStatus := func(expected protocol.CopyStatus) {
 			t.Helper()
-			copies := f.ResolveCopyAliases(peerC, []protocol.CopyRef{label.GetRef()}, protocol.CopyDigests{label.Digest})
+			copies := f.GetRecovery().ResolveCopyAliases(peerC, []protocol.CopyRef{label.GetRef()}, protocol.CopyDigests{label.Digest})
 			if actual := f.CheckCopies(copies).CopyStatuses[0]; actual != expected {
 				t.Fatalf("the status of %+v is %d, expected %d", copies, actual, expected)
 			}
@@ -212,7 +212,7 @@ func TestEachFurtherContentOfOneVersionIsKept(t *testing.T) {
 			expectStatus(unknown)
 			f.adoptLabel(peerC, label)
 			expectStatus(orphaned)
-			if kept := f.ListKeptRecords(); len(kept) != index+1 {
+			if kept := f.GetRecovery().ListQuarantinedRecords(); len(kept) != index+1 {
 				t.Fatalf("the kept records are %+v, expected %d", kept, index+1)
 			}
 		}
@@ -227,10 +227,10 @@ func TestRescueThatCommitsAfterAnAdoptionReplacesNoOtherContent(t *testing.T) {
 	rescued, adopted := newLabel("a", lost, lost), newLabel("a", lost, lost)
 	adopted.Digest = protocol.Digest(getDigest("second"))
 	rescue := &protocol.PrepareHandoff{Receiver: peerC, IsRescue: true, Copies: []protocol.CopyRef{rescued.GetRef()}, Labels: []protocol.Label{rescued}}
-	transfer := f.applyCommand(peerB, f.ResolveRescueAliases(rescue)).(*protocol.Prepared).Transfer
+	transfer := f.applyCommand(peerB, f.GetRecovery().ResolveRescueAliases(rescue)).(*protocol.Prepared).Transfer
 	f.adoptLabel(peerA, adopted)
 	f.commitObjects(peerC, transfer, "a")
-	if served, kept := f.expectLookup("a", protocol.CodeOK), f.ListKeptRecords(); served.Label != adopted || len(kept) != 1 || kept[0].Label.Digest != rescued.Digest {
+	if served, kept := f.expectLookup("a", protocol.CodeOK), f.GetRecovery().ListQuarantinedRecords(); served.Label != adopted || len(kept) != 1 || kept[0].Label.Digest != rescued.Digest {
 		t.Errorf("the record is %+v and the kept ones are %+v, expected both contents", served, kept)
 	}
 }
@@ -257,11 +257,11 @@ func TestSenderOfASecondContentWipesItWithoutADigest(t *testing.T) {
 	f.adoptLabel(peerB, label)
 	copies := []protocol.CopyRef{label.GetRef()}
 	rescue := &protocol.PrepareHandoff{Receiver: peerC, IsRescue: true, Copies: copies, Labels: []protocol.Label{label}}
-	transfer := f.applyCommand(peerB, f.ResolveRescueAliases(rescue)).(*protocol.Prepared).Transfer
+	transfer := f.applyCommand(peerB, f.GetRecovery().ResolveRescueAliases(rescue)).(*protocol.Prepared).Transfer
 	f.applyCommand(peerC, &protocol.Commit{Transfer: transfer, IsVerified: true})
 	expectStatus := func(holder protocol.PeerID, expected protocol.CopyStatus) {
 		t.Helper()
-		if actual := f.CheckCopies(f.ResolveCopyAliases(holder, copies, nil)).CopyStatuses[0]; actual != expected {
+		if actual := f.CheckCopies(f.GetRecovery().ResolveCopyAliases(holder, copies, nil)).CopyStatuses[0]; actual != expected {
 			t.Errorf("the status on peer %s is %d, expected %d", holder, actual, expected)
 		}
 	}

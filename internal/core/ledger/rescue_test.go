@@ -104,11 +104,11 @@ func TestFinishedRecoveryKeepsOnlyTheCopiesThatItCannotJudge(t *testing.T) {
 func TestLeaderRefusesDeleteWhoseTokenItHasNotApplied(t *testing.T) {
 	f := newFixture(t)
 	command := &protocol.Delete{Token: f.newToken()}
-	if err := f.CheckGeneration(command); err != nil {
+	if err := f.CheckCommand(command); err != nil {
 		t.Fatal(err)
 	}
 	command.Token.Since++
-	if err := f.CheckGeneration(command); err == nil || err.Code != protocol.CodeNoMajority {
+	if err := f.CheckCommand(command); err == nil || err.Code != protocol.CodeNoMajority {
 		t.Fatalf("CheckGeneration = %v, expected no_majority", err)
 	}
 }

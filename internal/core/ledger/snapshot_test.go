@@ -8,18 +8,20 @@ import (
 	"strings"
 	"testing"
 
+	"custody/internal/core/statemachine"
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 // beginPartialSnapshots leaves an encoder before each of the first records. verify finishes them, and requires the state at this call.
 func (f *fixture) beginPartialSnapshots() (verify func()) {
-	expected, encodings := f.EncodeSnapshot(), map[*SnapshotEncoder][]byte{}
-	for partCount := range min(max(f.GetObjectCount(), 1), 4) {
-		encoder := f.BeginSnapshot().(*SnapshotEncoder)
-		encoded := bytes.Clone(encoder.pending)
-		encoder.pending = nil
+	const versionSize = 1
+	expected, encodings := f.EncodeSnapshot(), map[statemachine.SnapshotEncoder][]byte{}
+	for partCount := range min(max(f.GetRecords().GetObjectCount(), 1), 4) {
+		encoder := f.BeginSnapshot()
+		var encoded []byte
 		for range partCount {
-			encoded, _ = encoder.AppendPart(encoded, len(encoded)+1)
+			encoded, _ = encoder.AppendPart(encoded, max(len(encoded), versionSize)+1)
 		}
 		encodings[encoder] = encoded
 	}
@@ -28,11 +30,15 @@ func (f *fixture) beginPartialSnapshots() (verify func()) {
 		for encoder, encoded := range encodings {
 			encoded, _ = encoder.AppendPart(encoded, math.MaxInt)
 			f.expectSnapshot(encoded, expected)
-			if slices.Contains(f.encoders, encoder) {
-				f.t.Fatal("a finished encoder is attached to the ledger")
-			}
 		}
 	}
+}
+
+// decodeSections returns the replicated state of a ledger, without its records.
+func decodeSections(t *testing.T, l *Ledger) *protocol.LedgerSnapshot {
+	sections := &protocol.LedgerSnapshot{}
+	testassert.RequireNoError(t, protocol.Decode(l.encodeSections(), sections))
+	return sections
 }
 
 func (f *fixture) expectSnapshot(encoded, expected []byte) {
@@ -46,7 +52,7 @@ func TestSnapshotInPartsIgnoresSeveralChangesToOneObject(t *testing.T) {
 	f := newFixture(t)
 	names := []string{"a", "b", "c", "d"}
 	handoff := f.prepareHandoff(peerB, 1, f.storeObjects(peerA, names...), names...)
-	expected, encoder := f.EncodeSnapshot(), f.BeginSnapshot().(*SnapshotEncoder)
+	expected, encoder := f.EncodeSnapshot(), f.BeginSnapshot()
 	f.commitObjects(peerB, handoff.Transfer, names...)
 	encoded, _ := encoder.AppendPart(nil, 1)
 	for _, name := range names {
@@ -61,13 +67,13 @@ func TestSnapshotDecodesFromPartsOfAnySize(t *testing.T) {
 	f := newFixture(t)
 	encoded := newRotatedArchive(100, 8).EncodeSnapshot()
 	for _, partSize := range []int{1, 2, 127, 1000} {
-		decoder := NewSnapshotDecoder()
+		decoder := Decoder{}.NewSnapshotDecoder()
 		for part := range slices.Chunk(encoded, partSize) {
 			if err := decoder.DecodePart(part); err != nil {
 				t.Fatal(err)
 			}
 		}
-		restored, err := decoder.FinishLedger()
+		restored, err := decoder.FinishMachine()
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -91,7 +97,7 @@ func TestTruncatedOrNewerSnapshotIsRefused(t *testing.T) {
 // Each fixture is the snapshot of newRotatedArchive(20, 8) by the first release with its version.
 func TestSnapshotOfEachVersionOpens(t *testing.T) {
 	archive := newRotatedArchive(20, 8)
-	archive.ResetLogHistory() // Those releases have none.
+	archive.GetTimeline().Reset(archive.GetApplied()) // Those releases have none.
 	f, expected := newFixture(t), archive.EncodeSnapshot()
 	for _, path := range []string{"testdata/v1/snapshot", "testdata/v2/snapshot"} {
 		encoded, err := os.ReadFile(path)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 
+	"custody/internal/core/ledger/recoverystate"
 	"custody/internal/protocol"
 )
 
@@ -54,7 +55,7 @@ func Validate(caller protocol.Caller, command protocol.Command, isLocal func(pro
 		}
 		return nil
 	case *protocol.MergeSurvivor:
-		return validateMerge(caller, command, isLocal)
+		return recoverystate.ValidateMergePage(caller, command, isLocal, checkDetails)
 	case *protocol.DiscardVersions:
 		return checkCount(len(command.Versions), protocol.MaxBatchCount)
 	case *protocol.Describe:
@@ -128,6 +129,32 @@ func newInvalidError(format string, arguments ...any) *protocol.Error {
 	return protocol.NewError(protocol.CodeInvalid, format, arguments...)
 }
 
+// CheckCommand refuses a valid command that the leader must not propose in this state.
+func (l *Ledger) CheckCommand(command protocol.Command) *protocol.Error {
+	switch command := command.(type) {
+	case *protocol.Delete:
+		return l.checkToken(command.Token)
+	case *protocol.MergeSurvivor:
+		return cmp.Or(l.getRecoveryOrEmpty().CheckCommand(command), l.checkMergeFormat(command))
+	case *protocol.Adopt, *protocol.RecordProgress, *protocol.DiscardVersions, *protocol.FinishRecovery:
+		return l.getRecoveryOrEmpty().CheckCommand(command)
+	default:
+		return nil
+	}
+}
+
+// checkToken refuses a token that is ahead of this ledger, because GetProvenCommit takes the token of a delete as proof of a commit.
+func (l *Ledger) checkToken(token protocol.WriteToken) *protocol.Error {
+	switch {
+	case token.Since.GetGeneration() > l.applied.GetGeneration():
+		return newInvalidError("the token is from generation %d, expected at most %d", token.Since.GetGeneration(), l.applied.GetGeneration())
+	case token.Since > l.applied:
+		return protocol.NewError(protocol.CodeNoMajority, "the leader of group %d has applied position %d, expected at least %d", l.route.Group, l.applied, token.Since)
+	default:
+		return nil
+	}
+}
+
 // CheckStream returns an error unless the stream that receiver describes in query is that of a prepared transfer.
 // The ledger must have applied that transfer's position, or every entry that was committed before the query.
 func (l *Ledger) CheckStream(receiver protocol.PeerID, query *protocol.GetPlacementHints) *protocol.Error {
@@ -139,11 +166,10 @@ func (l *Ledger) CheckStream(receiver protocol.PeerID, query *protocol.GetPlacem
 		return nil
 	}
 	prepared := map[protocol.Label]bool{}
-	if pending := l.findTransfer(id); pending != nil && pending.Sender == query.StoreSender && pending.Receiver == receiver {
-		for index, item := range pending.Items {
+	if pending := l.transfers.FindTransfer(id); pending != nil && pending.Sender == query.StoreSender && pending.Receiver == receiver {
+		for index := range pending.Items {
 			// An item that was cancelled since must not fail the others.
-			label := protocol.Label{Object: item.Object, Transfer: id, Version: protocol.Version(id), Size: item.Size, Digest: item.Digest}
-			prepared[label] = pending.Codes[index] == protocol.CodeOK || pending.Codes[index] == protocol.CodeSuperseded
+			prepared[pending.GetStoreLabel(index)] = pending.Codes[index] == protocol.CodeOK || pending.Codes[index] == protocol.CodeSuperseded
 		}
 	}
 	for _, label := range query.StoreLabels {

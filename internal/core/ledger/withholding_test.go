@@ -19,11 +19,11 @@ func TestUpgradeKeepsTheLastReadableVersion(t *testing.T) {
 		func() { f.applyCommand(witnessPeer, &protocol.RecordProgress{UpgradedRoute: f.GetRoute().Position}) },
 		func() { f.beginGeneration() },
 		func() {
-			page := testassert.RequireValue(f.CreateMergePages(witness, UnconfirmedLog{}))[0]
-			page.KeepsVersions, page.WithheldBelow, page.Objects[0].Limits = false, 0, protocol.VerdictLimits{}
+			page := f.CreateMergePages(witness, UnconfirmedLog{})[0]
+			page.KeepsVersions, page.WithheldBelow, page.Objects[0].Limits = false, 0, protocol.VersionLimits{}
 			f.Ledger = New(protocol.Route{})
 			f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(2, 1)}, 1, UnconfirmedLog{})
-			f.AwaitWitnesses([]protocol.Member{witness})
+			f.GetRecovery().AwaitWitnesses([]protocol.Member{witness})
 			f.applyCommand(witnessPeer, page)
 		},
 	} {
@@ -93,7 +93,7 @@ func TestUnappliedDeleteListsEveryVersionAndWipesNone(t *testing.T) {
 	f.beginGeneration(&protocol.Delete{Token: f.newToken(), Object: getObjectID("a")})
 	f.expectCopyStatus("a", 10, 10, orphaned)
 	f.expectCopyStatus("a", 20, 20, orphaned)
-	if kept := f.ListKeptRecords(); len(kept) != 2 {
+	if kept := f.GetRecovery().ListQuarantinedRecords(); len(kept) != 2 {
 		t.Fatalf("the kept records are %+v, expected versions 10 and 20", kept)
 	}
 	if status := f.GetStatus(&protocol.GetGroupStatus{IncludeHolders: true}, 0, 0); len(status.Holders) != 2 || status.ObjectCount != 0 {
@@ -119,10 +119,10 @@ func TestSecondSurvivorThatMissedAGenerationOnlyWithholds(t *testing.T) {
 	deleted := f.storeObjects(peerA, "a")
 	origin := decodeLedger(t, f.EncodeSnapshot())
 	f.deleteObject("a")
-	pages := testassert.RequireValue(f.CreateMergePages(witness, UnconfirmedLog{}))
+	pages := f.CreateMergePages(witness, UnconfirmedLog{})
 	f.Ledger = origin
 	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(2, 1)}, 1, UnconfirmedLog{})
-	f.AwaitWitnesses([]protocol.Member{witness})
+	f.GetRecovery().AwaitWitnesses([]protocol.Member{witness})
 	f.applyCommand(witnessPeer, pages[0])
 	f.expectCopyStatus("a", deleted, deleted, orphaned)
 }

@@ -3,156 +3,194 @@ package ledger
 import (
 	"slices"
 
+	"custody/internal/core/ledger/outcomes"
+	"custody/internal/core/ledger/records"
+	"custody/internal/core/ledger/transfers"
 	"custody/internal/protocol"
 )
 
+// A write applies at most once. A request has at most one pending transfer, and none once it has an outcome.
+// The key of a store item does the same for that item, in whichever request it travels.
+
 func (l *Ledger) prepareStore(entry *protocol.LogEntry, command *protocol.PrepareStore) protocol.Message {
-	if reply := l.outcomes.findReply(command.Token); reply != nil {
+	if reply := l.requests.FindReply(command.Token); reply != nil {
 		return reply
 	}
-	earlierVersions, refusal := l.findEarlierVersions(command)
+	earlier := l.transfers.FindStore(command.Token.Request)
+	earlierVersions, refusal := findEarlierVersions(&l.keys, command, earlier)
 	if refusal != nil {
 		return refusal
 	}
-	// A request has at most one pending transfer, so it commits at most once.
-	if earlier := l.findStore(command.Token.Request); earlier != nil {
+	if earlier != nil {
 		switch {
 		case earlier.Sender != entry.Caller.ID:
 			return protocol.NewError(protocol.CodeDenied, "the request ID belongs to client %s", earlier.Sender)
 		case earlier.Attempt == command.Attempt:
-			return earlier.getPrepared()
+			return earlier.GetPrepared()
 		case command.Attempt.IsLess(earlier.Attempt):
 			return protocol.NewError(protocol.CodeSuperseded, "attempt %d of the request is already pending", earlier.Attempt.Number)
 		}
-		l.closeTransfer(earlier)
+		l.transfers.CloseTransfer(earlier)
 	}
 	if err := l.checkTransferCapacity(); err != nil {
 		return err
 	}
-	l.cancelPendingKeys(command.Items)
-	l.abortedStores.recordAttempt(command, l.applied-1)
-	l.lastStore = l.applied
-	opened := l.newTransfer(entry, command.Receiver, command.Attempt, len(command.Items))
-	opened.Request, opened.Items, opened.EarlierVersions = command.Token.Request, restrictItems(entry.Caller.Role, command.Items), earlierVersions
+	opened := transfers.NewStore(l.applied, entry, command)
+	opened.Items, opened.EarlierVersions = restrictItems(entry.Caller.Role, command.Items), earlierVersions
 	for index, item := range opened.Items {
-		opened.Objects[index] = item.Object
 		switch {
 		case earlierVersions != nil && earlierVersions[index] != 0:
 			opened.Codes[index] = protocol.CodeAlreadyApplied
-		case l.isKeyUndecided(item.Key):
+		case l.keys.HasUndecidedOutcome(item.Key):
 			opened.Codes[index] = protocol.CodeOutcomeUnknown
-		case item.Precondition.Condition != protocol.ConditionNone || l.recovery.isClosed:
-			opened.Codes[index] = l.checkPrecondition(item.Object, l.findObject(item.Object), item.Precondition)
+		case item.Precondition.Condition != protocol.ConditionNone || l.recovery.IsClosed(): // Otherwise the lookup can be saved.
+			opened.Codes[index] = l.checkPrecondition(item.Object, l.records.FindObject(item.Object), item.Precondition)
 		}
 	}
-	return l.openTransfer(opened)
+	return l.transfers.OpenTransfer(opened)
 }
 
-func (l *Ledger) findStore(request protocol.RequestID) *transfer {
-	for _, pending := range l.transfers {
-		if pending.isStore() && pending.Request == request {
-			return pending
+// findEarlierVersions returns the value of Prepared.EarlierVersions. It refuses a request that is old enough
+// for one of its keys to have been applied and discarded. earlier is the request's pending transfer, or nil.
+func findEarlierVersions(keys *outcomes.Window, command *protocol.PrepareStore, earlier *transfers.Transfer) (versions []protocol.Version, refusal *protocol.Error) {
+	for index := range command.Items {
+		key := command.Items[index].Key
+		// A pending key was not applied, however many keys the group has discarded since.
+		if key == (protocol.RequestID{}) || earlier.HasPendingKey(index, key) || keys.HasUndecidedOutcome(key) {
+			continue
+		}
+		switch reply := keys.FindReply(protocol.WriteToken{Request: key, Since: command.Token.Since}).(type) {
+		case *protocol.Error:
+			return nil, reply
+		case *protocol.Outcome:
+			if versions == nil {
+				versions = make([]protocol.Version, len(command.Items))
+			}
+			versions[index] = protocol.Version(reply.Transfer)
 		}
 	}
-	return nil
+	return versions, nil
+}
+
+// restrictItems returns the items of a store with the preconditions that role imposes. No item of a depositor can
+// replace a record. The pending transfer retains the result, so the commit checks it again.
+func restrictItems(role protocol.Role, items []protocol.StoreItem) []protocol.StoreItem {
+	if role != protocol.RoleDepositor {
+		return items
+	}
+	absence, restricted := protocol.Precondition{Condition: protocol.ConditionVersion}, slices.Clone(items)
+	for index := range restricted {
+		if precondition := &restricted[index].Precondition; *precondition != absence {
+			precondition.Condition = protocol.ConditionDeposit
+		}
+	}
+	return restricted
 }
 
 // checkPrecondition tests a precondition against current, which is nil if the object has no record.
-// In a closed group every write fails it.
-func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *object, precondition protocol.Precondition) protocol.Code {
+func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *records.Object, precondition protocol.Precondition) protocol.Code {
 	var version protocol.Version
 	if current != nil {
 		version = current.Label.Version
 	}
-	isRecordFinal := precondition.Condition == protocol.ConditionRecorded && current != nil && (!l.recovery.isActive || l.recovery.isComplete)
+	code := protocol.CodeOK
 	switch {
-	case precondition.Condition == protocol.ConditionNone && !l.recovery.isClosed:
-		return protocol.CodeOK
-	case l.isUnrecovered(id, current) && !isRecordFinal:
-		return protocol.CodeUnrecovered
+	case precondition.Condition == protocol.ConditionNone:
 	case precondition.Condition == protocol.ConditionDeposit && current != nil:
-		return protocol.CodeDenied
-	case version != precondition.Version && l.isVersionUndecided(id):
-		return protocol.CodeUnrecovered
+		code = protocol.CodeDenied
 	case version != precondition.Version:
-		return protocol.CodePreconditionFailed
-	default:
-		return protocol.CodeOK
+		code = protocol.CodePreconditionFailed
 	}
+	return l.recovery.AdjustPrecondition(id, current, precondition.Condition, code)
 }
 
-func (l *Ledger) commitStoreItem(pending *transfer, item *protocol.StoreItem, now protocol.Timestamp, outcome *protocol.Outcome) protocol.Code {
-	label := protocol.Label{
-		Object: item.Object, Transfer: pending.ID, Version: protocol.Version(pending.ID), Size: item.Size, Digest: item.Digest,
-	}
-	target := l.findObject(item.Object)
+func (l *Ledger) commitStoreItem(pending *transfers.Transfer, index int, commit protocol.EpochRecord, outcome *protocol.Outcome) protocol.Code {
+	item, label := &pending.Items[index], pending.GetStoreLabel(index)
+	target := l.records.FindObject(item.Object)
 	if code := l.checkPrecondition(item.Object, target, item.Precondition); code != protocol.CodeOK {
 		return code
 	}
 	switch {
 	case target == nil:
-		target = l.insertObject(protocol.Record{Label: label})
+		target = l.records.InsertObject(protocol.Record{Label: label})
 	case target.Label.Version > label.Version:
 		// Versions must increase, because recovery orders copies by their labels alone.
 		return protocol.CodeSuperseded
 	default:
-		outcome.KeptHolder = outcome.KeptHolder || l.getHolder(target) == pending.Receiver
-		l.recordSupersession(target)
+		outcome.KeptHolder = outcome.KeptHolder || l.records.GetHolder(target) == pending.Receiver
+		l.recovery.RecordOverwrite(target.Label)
 		l.releaseCopy(target)
 	}
-	l.setDetails(target, item.Name, item.Attributes)
-	l.beginEpoch(target, label, pending.Receiver, now)
-	l.recordKey(item, pending.ID)
+	l.records.SetDetails(target, item.Name, item.Attributes)
+	l.beginEpoch(target, label, commit)
+	if item.Key != (protocol.RequestID{}) {
+		l.keys.RecordOutcome(item.Key, l.applied, &protocol.Outcome{Transfer: pending.ID})
+	}
 	return protocol.CodeOK
 }
 
 func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
-	switch reply := l.outcomes.findReply(command.Token).(type) {
+	switch reply := l.requests.FindReply(command.Token).(type) {
 	case *protocol.Error:
 		return reply
 	case *protocol.Outcome:
 		repeated := *reply
-		repeated.IsRepeated = !l.recovery.isClosed || !isUnrecoveredOutcome(reply) // A merge may still replace that refusal.
+		repeated.IsRepeated = !l.recovery.IsClosed() || !outcomes.IsUnrecovered(reply) // A merge may still replace that refusal.
 		return &repeated
 	}
-	target := l.findObject(command.Object)
+	target := l.records.FindObject(command.Object)
 	code := l.checkPrecondition(command.Object, target, command.Precondition)
-	withholdsKeptVersions := command.WithholdsKeptVersions && l.findForkedVersion(command.Object) != 0
-	if code == protocol.CodeOK && target == nil && (!withholdsKeptVersions || l.recovery.mayLackRecords()) {
-		// While a peer is unasked, the delete succeeds, and its tombstone supersedes any copy on that peer.
-		if !l.isUnrecovered(command.Object, nil) {
-			code = protocol.CodeNotFound
-		} else if l.recovery.isComplete {
-			code = protocol.CodeUnrecovered
-		}
+	if code == protocol.CodeOK && target == nil {
+		code = l.recovery.GetAbsentDeleteCode(command)
 	}
 	if code == protocol.CodeOK {
-		if l.lastOutcome = l.applied; l.recovery.mayLackRecords() {
-			l.addTombstone(command.Object, protocol.Version(l.getFirstUndecided()))
-		}
+		var deleted *protocol.Label
+		nextVersion := protocol.Version(l.transfers.GetFirstUndecided())
 		if target != nil {
-			l.recordSupersession(target)
+			deleted = new(target.Label)
 			l.releaseCopy(target)
-			l.cancelOlderStores(target)
-			l.removeObject(target)
+			// An older pending store would recreate the object with a lower version.
+			l.transfers.CancelItems(protocol.TransferID(deleted.Version), func(item *protocol.StoreItem) bool { return item.Object == command.Object })
+			l.records.RemoveObject(target)
 		}
-		if l.recovery.confirmsAbsence || withholdsKeptVersions { // The client may have created the object, and known of no earlier version.
-			l.withholdVersions(command.Object, l.getFirstVersion())
-		}
+		l.recovery.RecordDelete(command, deleted, nextVersion)
+		l.lastOutcome = l.applied
 	}
 	outcome := &protocol.Outcome{Codes: []protocol.Code{code}}
-	l.outcomes.recordOutcome(command.Token.Request, l.applied, outcome)
+	l.requests.RecordOutcome(command.Token.Request, l.applied, outcome)
 	return outcome
 }
 
-// cancelOlderStores keeps a pending store from recreating a deleted object with a lower version.
-func (l *Ledger) cancelOlderStores(deleted *object) {
-	for _, pending := range slices.Clone(l.transfers) {
-		if !pending.isStore() || protocol.Version(pending.ID) > deleted.Label.Version {
-			continue
-		}
-		if index := slices.Index(pending.Objects, deleted.Label.Object); index >= 0 && pending.Codes[index] == protocol.CodeOK {
-			l.cancelObject(pending, index)
-		}
+// Only the leader calls the following methods. They change what it proposes, and so leave the effect of a stored entry alone.
+
+// RenewToken returns token, or if its position precedes a discarded outcome, a token with the last position
+// at which its request and keys are known to have been unapplied. Without that, a long upload could not be retried.
+func (l *Ledger) RenewToken(token protocol.WriteToken) protocol.WriteToken {
+	if token.Since < max(l.requests.GetHorizon(), l.keys.GetHorizon()) {
+		token.Since = max(token.Since, l.transfers.GetUnappliedPosition(token.Request))
 	}
+	return token
+}
+
+// GetFreeStoreCount returns how many further stores may become pending. A request that is pending or has ended needs no further transfer, and has no limit.
+func (l *Ledger) GetFreeStoreCount(token protocol.WriteToken) int {
+	if l.requests.FindReply(token) != nil || l.transfers.FindStore(token.Request) != nil {
+		return transfers.MaxCount
+	}
+	return l.transfers.GetFreeStoreCount()
+}
+
+// FindKeyedDelete returns a reply to command if another request ID of its key has succeeded, and nil otherwise.
+func (l *Ledger) FindKeyedDelete(command *protocol.Delete) *protocol.Outcome {
+	return l.requests.FindKeyedDelete(command)
+}
+
+// RefuseUndecidedItems returns items with a failing precondition on each object whose version is undecided.
+func (l *Ledger) RefuseUndecidedItems(items []protocol.StoreItem) []protocol.StoreItem {
+	return l.recovery.RefuseUndecidedItems(items)
+}
+
+// GetHistoryID returns the HistoryID of the command at position, or zero if it is unknown.
+func (l *Ledger) GetHistoryID(position protocol.Position) protocol.HistoryID {
+	return l.timeline.GetHistoryID(position)
 }

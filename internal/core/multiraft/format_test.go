@@ -88,7 +88,7 @@ func createFixtureRecord(t *testing.T, commands []protocol.Command) []byte {
 	initial.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, BootstrapIndex), Members: members[:1]}, 0, ledger.UnconfirmedLog{})
 	for _, command := range commands {
 		if page, isMerge := command.(*protocol.MergeSurvivor); isMerge {
-			initial.AwaitWitnesses([]protocol.Member{page.Witness})
+			initial.GetRecovery().AwaitWitnesses([]protocol.Member{page.Witness})
 		}
 	}
 	write := newBootstrapState(members[0].Replica, initial).newCompleteWrite()
@@ -121,7 +121,7 @@ func (f fixture) replayRecord(t *testing.T) *ledger.Ledger {
 	states, err := restoreStates([][]byte{record}, ledger.Decoder{})
 	testassert.RequireNoError(t, err)
 	replayed := states[0].machine.(*ledger.Ledger)
-	replayed.ResetLogHistory() // The releases of the fixtures have none.
+	replayed.GetTimeline().Reset(replayed.GetApplied()) // The releases of the fixtures have none.
 	if isAdded {
 		testassert.RequireNoError(t, os.WriteFile(f.ledgerPath, replayed.EncodeSnapshot(), 0o644))
 	}
@@ -150,7 +150,7 @@ func TestRecordOfMergeReplaysToItsSnapshot(t *testing.T) {
 }
 
 func TestRecordOfKeptVersionsReplaysToItsSnapshot(t *testing.T) {
-	if kept := keptFixture.replayRecord(t).ListKeptRecords(); len(kept) != 1 || kept[0].Label != keptLabels[0] {
+	if kept := keptFixture.replayRecord(t).GetRecovery().ListQuarantinedRecords(); len(kept) != 1 || kept[0].Label != keptLabels[0] {
 		t.Errorf("the snapshot keeps %+v, expected only %+v", kept, keptLabels[0])
 	}
 }

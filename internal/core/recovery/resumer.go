@@ -28,7 +28,7 @@ type resumer struct {
 }
 
 func (s *Service) startResumer(leader *witness.Leader) {
-	if leader.GetLedger().IsRecovering() {
+	if leader.GetLedger().GetRecovery().IsRunning() {
 		r := &resumer{config: s.config, leader: leader}
 		r.timer = s.config.Reactor.RunAfter(probeBackoff.Min, r.probePeers)
 	}
@@ -37,12 +37,12 @@ func (s *Service) startResumer(leader *witness.Leader) {
 func (r *resumer) scheduleProbe() { r.timer.Reset(probeBackoff.GetDelay(r.stalledRunCount)) }
 
 func (r *resumer) probePeers() {
-	progress := r.leader.GetLedger().GetProgress()
+	progress := r.leader.GetLedger().GetRecovery().GetProgress()
 	if !r.leader.IsCurrent() || progress.IsFinished || progress.IsComplete {
 		return
 	}
 	// The administrator's run finds all peers first.
-	if len(progress.AskedPeers) == 0 || r.leader.GetLedger().NeedsUpgrade() {
+	if len(progress.AskedPeers) == 0 || r.leader.GetLedger().GetRecovery().NeedsUpgrade() {
 		r.scheduleProbe()
 		return
 	}

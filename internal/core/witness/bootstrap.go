@@ -74,22 +74,18 @@ func (s *Service) BootstrapGeneration(claim protocol.GenerationClaim, request *p
 		}
 		rebuilt.BeginGeneration(route, claim.Replaced, unconfirmed)
 		if request.MayBeForked {
-			rebuilt.AssumeFork()
+			rebuilt.GetRecovery().AssumeFork()
 		}
 		// A witness that returns later may have reached the archive's target, and its ledger merges only into a group of that version.
 		rebuilt.RaiseFormat(max(request.Format, min(s.table.GetTargetFormat(), s.table.GetSupportedFormat(s.reactor.Self))))
-		rebuilt.AwaitWitnesses(request.AwaitedWitnesses)
+		rebuilt.GetRecovery().AwaitWitnesses(request.AwaitedWitnesses)
 		return rebuilt
 	}, func(route protocol.Route) { reply(&route) })
 }
 
 // CreateMergePages returns what a superseded replica contributes to the next generation.
 func (s *Service) CreateMergePages(source *multiraft.Replica) []*protocol.MergeSurvivor {
-	pages, err := getLedger(source).CreateMergePages(protocol.Member{Peer: s.reactor.Self, Replica: source.GetID()}, applyProvenEntries(source))
-	if err != nil {
-		panic("witness invariant violated: " + err.Error())
-	}
-	return pages
+	return getLedger(source).CreateMergePages(protocol.Member{Peer: s.reactor.Self, Replica: source.GetID()}, applyProvenEntries(source))
 }
 
 // applyProvenEntries makes a stopped replica apply the entries that are known to be committed, and returns the rest.

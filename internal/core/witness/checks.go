@@ -88,7 +88,7 @@ func (c *copyChecker) reportDamage(caller protocol.Caller, report *protocol.Repo
 		reply(protocol.NewError(protocol.CodeSuperseded, "mark revision %d is outdated", report.MarkRevision))
 		return
 	}
-	command := &protocol.ReportDamage{Damage: report.Damage, Copies: c.leader.GetLedger().ResolveCopyAliases(caller.ID, report.Copies, report.Digests)}
+	command := &protocol.ReportDamage{Damage: report.Damage, Copies: c.leader.GetLedger().GetRecovery().ResolveCopyAliases(caller.ID, report.Copies, report.Digests)}
 	c.leader.ProposeCommand(caller, command, maxProposalCount, func(result protocol.Message) {
 		if _, isApplied := result.(*protocol.CopyStatuses); isApplied {
 			query := &protocol.CheckCopies{Copies: report.Copies, Digests: report.Digests, Origins: report.Origins}
@@ -110,21 +110,21 @@ func (c *copyChecker) getMarkRevision(holder protocol.PeerID) uint64 {
 // getCopyStatuses answers CopyStatusUnknown for an object of another group, which the ledger would take for a deleted one,
 // and for a copy that may be from another history.
 func (c *copyChecker) getCopyStatuses(check waitingCheck) (*protocol.CopyStatuses, foreignCopies) {
-	copies := c.leader.GetLedger().ResolveCopyAliases(check.holder, check.request.Copies, check.request.Digests)
+	copies := c.leader.GetLedger().GetRecovery().ResolveCopyAliases(check.holder, check.request.Copies, check.request.Digests)
 	reply, groupCount := c.leader.GetLedger().CheckCopies(copies), c.table.GetArchive().GroupCount
 	for index, ref := range copies {
 		if ref.Object.GetGroup(groupCount) != c.group ||
-			reply.CopyStatuses[index] == protocol.CopyStatusObsolete && (c.leader.GetLedger().MayBeInOtherHistory(ref) || c.isContentUnknown(check, index)) {
+			reply.CopyStatuses[index] == protocol.CopyStatusObsolete && (c.leader.GetLedger().GetRecovery().MayBeInOtherTimeline(ref) || c.isContentUnknown(check, index)) {
 			reply.CopyStatuses[index] = protocol.CopyStatusUnknown
 		}
 	}
 	c.retainLastCopies(copies, reply.CopyStatuses)
 	foreign := c.findForeignCopies(check, copies, reply.CopyStatuses)
-	reply.ForeignIndexes, reply.LastCommand = foreign.indexes, c.leader.GetLedger().GetLastCommand()
+	reply.ForeignIndexes, reply.LastCommand = foreign.indexes, c.leader.GetLedger().GetTimeline().GetLastCommand()
 	for _, index := range reply.ForeignIndexes {
 		// A later transfer of the same version follows the rollback, so its copy exists. A rescue of the foreign copy leads to one.
 		ref := copies[index]
-		if recorded, _ := c.leader.GetLedger().FindRecordedCopy(ref.Object); reply.CopyStatuses[index] == protocol.CopyStatusObsolete &&
+		if recorded, _ := c.leader.GetLedger().GetRecords().FindRecordedCopy(ref.Object); reply.CopyStatuses[index] == protocol.CopyStatusObsolete &&
 			(recorded.Version != ref.Version || recorded.Transfer <= ref.Transfer) {
 			reply.CopyStatuses[index] = protocol.CopyStatusUnknown
 		}
@@ -141,7 +141,7 @@ func (c *copyChecker) getCopyStatuses(check waitingCheck) (*protocol.CopyStatuse
 func (c *copyChecker) isContentUnknown(check waitingCheck, index int) bool {
 	_, hasDigest := check.request.Digests.FindDigest(index)
 	state := c.leader.GetLedger()
-	return !hasDigest && state.NeedsDigest(check.request.Copies[index]) && (state.IsUnasked(check.holder) || c.table.IsRevoked(check.holder))
+	return !hasDigest && state.GetRecovery().NeedsDigest(check.request.Copies[index]) && (state.GetRecovery().IsUnasked(check.holder) || c.table.IsRevoked(check.holder))
 }
 
 // finishChecks answers the checks whose transfer has ended or whose wait has expired.

@@ -33,7 +33,7 @@ func (f *eventFeed) getEvents(after protocol.Position) *protocol.EventPage {
 	applied := f.leader.GetLedger().GetApplied()
 	if f.buffer == nil {
 		f.buffer = &eventBuffer{horizon: applied}
-		f.leader.GetLedger().ObserveCommits(f.recordEvent)
+		f.leader.GetLedger().GetRecords().ObserveCommits(f.recordEvent)
 	}
 	f.buffer.lastPollTime = f.reactor.GetNow()
 	if after == 0 {
@@ -65,5 +65,5 @@ func (f *eventFeed) expireEvents() {
 
 func (f *eventFeed) stopRecording() {
 	f.buffer = nil
-	f.leader.GetLedger().ObserveCommits(nil)
+	f.leader.GetLedger().GetRecords().ObserveCommits(nil)
 }

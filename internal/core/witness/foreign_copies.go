@@ -13,7 +13,7 @@ type foreignCopies struct {
 	provesRollback bool
 	// unrecordedTransfers are not yet in protocol.LedgerSnapshot.ForeignTransfers.
 	unrecordedTransfers []protocol.HeldTransfer
-	// assumesFork means that a copy outside indexes satisfies ledger.Ledger.RequiresForkAssumption.
+	// assumesFork means that a copy outside indexes satisfies recoverystate.State.RequiresForkAssumption.
 	assumesFork bool
 }
 
@@ -24,7 +24,7 @@ func (f foreignCopies) hasEvidence() bool {
 // retainUncomparedCopies withdraws each wipe that requires the survivors of a recovery to have had the copy's origin, and reports whether there was one.
 func (c *copyChecker) retainUncomparedCopies(holder protocol.PeerID, origins []protocol.TransferOrigin, copies []protocol.CopyRef, statuses []protocol.CopyStatus) (hasRetained bool) {
 	state := c.leader.GetLedger()
-	if !state.HasExtendedEvidence() {
+	if !state.GetRecovery().HasExtendedMetadata() {
 		return false
 	}
 	byTransfer := map[protocol.TransferID]protocol.TransferOrigin{}
@@ -32,7 +32,7 @@ func (c *copyChecker) retainUncomparedCopies(holder protocol.PeerID, origins []p
 		byTransfer[origin.Transfer] = origin
 	}
 	for index, ref := range copies {
-		if statuses[index] == protocol.CopyStatusObsolete && state.RequiresForkAssumption(holder, ref, byTransfer[ref.Transfer].GetVersionOrigin(ref.Version)) {
+		if statuses[index] == protocol.CopyStatusObsolete && state.GetRecovery().RequiresForkAssumption(holder, ref, byTransfer[ref.Transfer].GetVersionOrigin(ref.Version)) {
 			statuses[index], hasRetained = protocol.CopyStatusUnknown, true
 		}
 	}
@@ -45,9 +45,9 @@ func (c *copyChecker) findForeignCopies(check waitingCheck, copies []protocol.Co
 	state, groupCount := c.leader.GetLedger(), c.table.GetArchive().GroupCount
 	isOriginLost, isPrepared := map[protocol.TransferID]bool{}, map[protocol.TransferID]bool{}
 	for _, origin := range check.request.Origins[:min(len(check.request.Origins), len(copies))] {
-		if state.LacksCommand(origin.Command) {
+		if state.GetTimeline().LacksCommand(origin.Command) {
 			isOriginLost[origin.Transfer] = true
-			isPrepared[origin.Transfer] = origin.TransferHistory != 0 && origin.TransferHistory == state.GetHistoryID(protocol.Position(origin.Transfer))
+			isPrepared[origin.Transfer] = origin.TransferHistory != 0 && origin.TransferHistory == state.GetTimeline().GetHistoryID(protocol.Position(origin.Transfer))
 		}
 	}
 	needsEntry := make([]bool, len(copies))
@@ -59,7 +59,7 @@ func (c *copyChecker) findForeignCopies(check waitingCheck, copies []protocol.Co
 		case isOriginLost[ref.Transfer]:
 			foreign.indexes, foreign.provesRollback = append(foreign.indexes, index), true
 		case statuses[index] != protocol.CopyStatusObsolete && statuses[index] != protocol.CopyStatusUnknown:
-		case state.IsForeignTransfer(protocol.HeldTransfer{Holder: check.holder, Transfer: ref.Transfer}):
+		case state.GetTimeline().IsDivergentTransfer(protocol.HeldTransfer{Holder: check.holder, Transfer: ref.Transfer}):
 			foreign.indexes = append(foreign.indexes, index)
 		default:
 			needsEntry[index] = true
@@ -67,7 +67,7 @@ func (c *copyChecker) findForeignCopies(check waitingCheck, copies []protocol.Co
 	}
 	foreign.indexes = append(foreign.indexes, c.leader.ListUnpreparedCopies(copies, func(index int) bool { return needsEntry[index] })...)
 	for _, index := range foreign.indexes {
-		if transfer := (protocol.HeldTransfer{Holder: check.holder, Transfer: copies[index].Transfer}); state.AcceptsForeignTransfer(transfer) {
+		if transfer := (protocol.HeldTransfer{Holder: check.holder, Transfer: copies[index].Transfer}); state.GetTimeline().AcceptsDivergentTransfer(transfer) {
 			foreign.unrecordedTransfers = append(foreign.unrecordedTransfers, transfer)
 		}
 	}
@@ -110,6 +110,6 @@ func (c *copyChecker) addCommitPoint(result protocol.Message) protocol.Message {
 		return result
 	}
 	outcome := *stored
-	outcome.Commit = c.leader.GetLedger().GetLastCommand()
+	outcome.Commit = c.leader.GetLedger().GetTimeline().GetLastCommand()
 	return &outcome
 }

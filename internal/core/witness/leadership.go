@@ -128,7 +128,7 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Command, timeout time.Duration, reply replyFunc) {
 	groupCount := l.table.GetArchive().GroupCount
 	isLocal := func(id protocol.ObjectID) bool { return id.GetGroup(groupCount) == l.group }
-	if err := cmp.Or(ledger.Validate(caller, command, isLocal), l.leader.GetLedger().CheckGeneration(command)); err != nil {
+	if err := cmp.Or(ledger.Validate(caller, command, isLocal), l.leader.GetLedger().CheckCommand(command)); err != nil {
 		reply(err)
 		return
 	}
@@ -136,10 +136,10 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 	switch request := command.(type) {
 	case *protocol.PrepareHandoff:
 		if limit = l.getPrepareLimit(); !request.IsRescue && !l.table.IsEvacuating(caller.ID) {
-			limit = min(limit, l.leader.GetLedger().GetFreeTransferCount())
+			limit = min(limit, l.leader.GetLedger().GetTransfers().GetFreeTransferCount())
 		}
 		l.placer.recordBatch(request.Receiver, len(request.Copies))
-		command = l.leader.GetLedger().ResolveRescueAliases(request)
+		command = l.leader.GetLedger().GetRecovery().ResolveRescueAliases(request)
 		handleResult = func(result protocol.Message) {
 			l.checker.checkRefusedHandoff(caller.ID, request, result)
 			reply(result)
@@ -155,13 +155,13 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 			reply(outcome)
 			return
 		}
-		command = l.leader.GetLedger().ExtendDelete(*request)
+		command = l.leader.GetLedger().GetRecovery().ExtendDelete(*request)
 	case *protocol.Commit:
 		handleResult = func(result protocol.Message) { reply(l.checker.addCommitPoint(result)) }
 		if l.reader.deferCommit(caller, request, handleResult) {
 			return
 		}
-		command = l.leader.GetLedger().ShortenCommit(request)
+		command = l.leader.GetLedger().GetTransfers().ShortenCommit(request)
 	}
 	l.leader.ProposeCommand(caller, command, limit, handleResult)
 }

@@ -3,7 +3,7 @@ package witness
 import (
 	"time"
 
-	"custody/internal/core/ledger"
+	"custody/internal/core/ledger/records"
 	"custody/internal/core/reactor"
 	"custody/internal/core/timing"
 	"custody/internal/protocol"
@@ -80,8 +80,8 @@ func (n *notifier) notifyHolders() {
 		changed: copiesByHolder{}, overdue: copiesByHolder{},
 	}
 	n.restartedHolders = map[protocol.PeerID]bool{}
-	if n.leader.GetLedger().HasCustody(func(holder protocol.PeerID, heldSince protocol.Timestamp) bool {
-		return scan.selectList(ledger.HeldCopy{Holder: holder, HeldSince: heldSince}) != nil
+	if n.leader.GetLedger().GetRecords().HasCustody(func(holder protocol.PeerID, heldSince protocol.Timestamp) bool {
+		return scan.selectList(records.HeldCopy{Holder: holder, HeldSince: heldSince}) != nil
 	}) {
 		n.continueScan(scan)
 	}
@@ -94,12 +94,12 @@ type notificationScan struct {
 	now              protocol.Timestamp
 	epoch            time.Duration
 
-	cursor           ledger.ScanCursor
+	cursor           records.ScanCursor
 	changed, overdue copiesByHolder
 }
 
 // selectList returns nil if the copy needs no notification.
-func (s *notificationScan) selectList(held ledger.HeldCopy) copiesByHolder {
+func (s *notificationScan) selectList(held records.HeldCopy) copiesByHolder {
 	switch checksAge := s.scansOverdue && held.Damage == protocol.CodeOK; {
 	case held.Damage == protocol.CodeUnrecovered:
 		return nil
@@ -117,7 +117,7 @@ func (n *notifier) continueScan(scan *notificationScan) {
 	if !n.leader.IsCurrent() {
 		return
 	}
-	n.isScanning = !n.leader.GetLedger().ScanCopies(&scan.cursor, func(held ledger.HeldCopy) {
+	n.isScanning = !n.leader.GetLedger().GetRecords().ScanCopies(&scan.cursor, func(held records.HeldCopy) {
 		if list := scan.selectList(held); list != nil {
 			list[held.Holder] = append(list[held.Holder], held.Ref)
 		}

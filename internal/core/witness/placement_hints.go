@@ -20,11 +20,11 @@ type collector struct {
 
 func (p *placer) getHints() *protocol.PlacementHints {
 	table := p.table
-	fairLoad := p.leader.GetLedger().GetObjectCount() * table.GetArchive().GroupCount / max(1, table.GetEligibleCount())
+	fairLoad := p.leader.GetLedger().GetRecords().GetObjectCount() * table.GetArchive().GroupCount / max(1, table.GetEligibleCount())
 	// The margin keeps most batches of uneven objects below MaxBatchSize.
-	sizeLimit := int(protocol.MaxBatchSize * 3 / 4 / p.leader.GetLedger().GetMeanObjectSize())
+	sizeLimit := int(protocol.MaxBatchSize * 3 / 4 / p.leader.GetLedger().GetRecords().GetMeanObjectSize())
 	hints := &protocol.PlacementHints{FairLoad: fairLoad, BatchLimit: max(1, min(fairLoad/minBatchesPerPeer, sizeLimit, protocol.MaxBatchCount))}
-	groupByteCount := int64(p.leader.GetLedger().GetObjectCount()) * p.leader.GetLedger().GetMeanObjectSize()
+	groupByteCount := int64(p.leader.GetLedger().GetRecords().GetObjectCount()) * p.leader.GetLedger().GetRecords().GetMeanObjectSize()
 	hints.FairByteCount = groupByteCount * int64(table.GetArchive().GroupCount) / int64(max(1, table.GetEligibleCount()))
 	hints.EligibleCount = table.GetEligibleCount()
 	isWitness := p.leader.GetRoute().HasPeer(p.collector.peer)

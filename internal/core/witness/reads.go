@@ -35,7 +35,7 @@ func (r *reader) answerQuery(caller protocol.Caller, query protocol.Message, rep
 	case *protocol.ConfirmRead:
 		r.answerConfirmed(reply, func() protocol.Message {
 			if request.KeptVersion != 0 {
-				return selectReply(r.leader.GetLedger().LocateKeptVersion(request.Object, request.KeptVersion))
+				return selectReply(r.leader.GetLedger().LocateQuarantinedVersion(request.Object, request.KeptVersion))
 			}
 			location, err := locateObject(r.leader.GetLedger(), request.Object)
 			// A commit that preceded the delay may have replaced the caller, and then the reader needs one more attempt.
@@ -115,7 +115,7 @@ func (r *reader) deferCommit(caller protocol.Caller, commit *protocol.Commit, re
 	}
 	for _, verified := range commit.Objects {
 		delay := r.storeDelays[verified.Object]
-		if delay != nil && len(delay.commits) < maxProposalCount && r.leader.GetLedger().IsPendingStore(commit.Transfer, verified.Object) {
+		if delay != nil && len(delay.commits) < maxProposalCount && r.leader.GetLedger().GetTransfers().IsPendingStore(commit.Transfer, verified.Object) {
 			delay.commits = append(delay.commits, func() { r.leader.ProposeCommand(caller, commit, maxProposalCount, reply) })
 			return true
 		}

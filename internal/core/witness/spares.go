@@ -13,7 +13,7 @@ const verificationLifetime = 15 * time.Second
 // retainUnverifiedSpares postpones the wipe of a copy whose version is listed on a faulty disk, until that disk has returned its own copy.
 func (c *copyChecker) retainUnverifiedSpares(check waitingCheck, statuses []protocol.CopyStatus) {
 	state, unverified := c.leader.GetLedger(), copiesByHolder{}
-	for index, ref := range state.ResolveCopyAliases(check.holder, check.request.Copies, check.request.Digests) {
+	for index, ref := range state.GetRecovery().ResolveCopyAliases(check.holder, check.request.Copies, check.request.Digests) {
 		if statuses[index] != protocol.CopyStatusObsolete {
 			continue
 		}

@@ -141,7 +141,7 @@ func (s *supervisor) sendWipeNotices() {
 		reactor.Call(s.reactor, holder, &protocol.Recheck{Group: s.group, Copies: copies}, wipeNoticeInterval, func(_ *protocol.Done, err error) {
 			s.recordNoticeResult(holder, err)
 			for _, ref := range copies {
-				if err == nil && !s.leader.GetLedger().NeedsUnconfirmedWipe(holder, ref) {
+				if err == nil && !s.leader.GetLedger().GetRecovery().NeedsUnconfirmedWipe(holder, ref) {
 					s.confirmedWipes = append(s.confirmedWipes, ref)
 				}
 			}

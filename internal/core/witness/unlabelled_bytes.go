@@ -10,18 +10,18 @@ func (l *leadership) checkUnlabelledBytes(holder protocol.PeerID, request *proto
 		switch {
 		case err != nil:
 			reply(err)
-		case state.MayHoldUnservedCopy(holder), !isRevoked && state.IsRecovering(), request.ChecksSpares && state.MayNeedSpare(l.table.IsRevoked),
-			isRevoked && (state.IsAwaitingWitness() || state.MayRecordCopy(holder)): // A revoked peer gets no notification.
+		case state.GetRecovery().MayHoldUnservedCopy(holder), !isRevoked && state.GetRecovery().IsRunning(), request.ChecksSpares && state.GetRecords().MayNeedSpare(l.table.IsRevoked),
+			isRevoked && (state.GetRecovery().IsAwaitingWitness() || state.MayRecordCopy(holder)): // A revoked peer gets no notification.
 			reply(&protocol.CopyStatuses{MayHoldUnservedCopy: true})
 		case isRevoked:
 			// A recovery asks no revoked peer, so a rebuilt group may lack the record of its copy.
 			isRebuilt := l.leader.GetRoute().Position.GetGeneration() > 0
-			reply(&protocol.CopyStatuses{OmitsCaller: true, ListsNoCopy: !isRebuilt && !state.MayNeedSpare(l.table.IsRevoked)})
+			reply(&protocol.CopyStatuses{OmitsCaller: true, ListsNoCopy: !isRebuilt && !state.GetRecords().MayNeedSpare(l.table.IsRevoked)})
 		case request.RequestsNotification && state.MayRecordCopy(holder):
 			l.notifier.markRestarted(holder)
 			reply(&protocol.CopyStatuses{IsNotificationDue: true})
 		default:
-			reply(&protocol.CopyStatuses{RecordCount: state.CountRecordsOf(holder)})
+			reply(&protocol.CopyStatuses{RecordCount: state.GetRecords().CountRecordsOf(holder)})
 		}
 	})
 }

@@ -41,7 +41,7 @@ func (f *formatRaiser) raiseFormat() {
 		return
 	}
 	switch {
-	case state.NeedsUpgrade():
+	case state.GetRecovery().NeedsUpgrade():
 		f.proposeCommand(&protocol.RecordProgress{UpgradedRoute: route.Position})
 	case state.GetFormat() < target && !slices.ContainsFunc(route.Members, f.isOutdated):
 		f.pollMembers(route, target)

@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"slices"
+
+	"custody/internal/core/statemachine"
+	"custody/internal/protocol"
+)
+
+// A new command needs:
+//
+//   - a handler, which Apply calls;
+//   - a case in Validate, for the limits that do not depend on the state;
+//   - a case in findConflictTest, unless it may change any record;
+//   - for new state, a section in encodeSections and readSections of snapshot.go.
+//
+// Every replica must apply it alike, so it also needs a protocol.FormatVersion.
+
+// Apply executes the committed entry at a Raft index and returns the command's reply.
+func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message {
+	l.Skip(index)
+	l.entryTime = entry.Time
+	l.records.ReleaseRecentHistories()
+	l.timeline.RecordCommand(l.applied, entry.Proposal)
+	switch command := entry.Command.Message.(type) {
+	case *protocol.PrepareHandoff:
+		return l.prepareHandoff(entry, command)
+	case *protocol.PrepareStore:
+		return l.prepareStore(entry, command)
+	case *protocol.Commit:
+		return l.commitTransfer(entry, command)
+	case *protocol.Abort:
+		return l.abortTransfer(entry.Caller.ID, command)
+	case *protocol.Delete:
+		return l.deleteObject(command)
+	case *protocol.ReportDamage:
+		return l.recordDamage(entry.Caller.ID, command)
+	case *protocol.ConfirmWipes:
+		return l.confirmWipes(command)
+	case *protocol.Describe:
+		l.records.DescribeObject(command)
+		return &protocol.Done{}
+	case *protocol.RaiseFormat:
+		l.RaiseFormat(command.Version)
+		return &protocol.Done{}
+	case *protocol.Adopt, *protocol.RecordProgress, *protocol.MergeSurvivor, *protocol.DiscardVersions, *protocol.FinishRecovery:
+		return l.getRecoveryOrEmpty().ApplyCommand(command, entry.Time)
+	default:
+		return newInvalidError("%s is not a command", protocol.GetMessageName(command))
+	}
+}
+
+// findConflictTest returns nil if command can change no result of GetRecord. A quorum read does not wait for such a command.
+func (l *Ledger) findConflictTest(command protocol.Message) statemachine.ConflictTest {
+	switch command := command.(type) {
+	case *protocol.PrepareHandoff, *protocol.PrepareStore, *protocol.Abort:
+		return nil
+	case *protocol.ConfirmWipes:
+		if !command.AssumesFork {
+			return nil
+		}
+	case *protocol.Commit:
+		return func(id protocol.ObjectID) bool {
+			if pending := l.transfers.FindTransfer(command.Transfer); pending != nil {
+				return slices.Contains(pending.Objects, id)
+			}
+			return protocol.Position(command.Transfer) > l.applied
+		}
+	case *protocol.Delete:
+		return func(id protocol.ObjectID) bool { return command.Object == id }
+	case *protocol.ReportDamage:
+		return func(id protocol.ObjectID) bool {
+			return slices.ContainsFunc(command.Copies, func(ref protocol.CopyRef) bool { return ref.Object == id })
+		}
+	}
+	return func(protocol.ObjectID) bool { return true }
+}
+
+// DecodeCommand returns the contents of a Raft entry. An empty command gives the zero value.
+func DecodeCommand(command []byte) (*protocol.LogEntry, error) {
+	entry := &protocol.LogEntry{}
+	if len(command) == 0 {
+		return entry, nil
+	}
+	return entry, protocol.Decode(command, entry)
+}
+
+// ApplyCommand is Apply for an encoded entry.
+func (l *Ledger) ApplyCommand(index uint64, command []byte) (proposal uint64, reply protocol.Message, err error) {
+	entry, err := DecodeCommand(command)
+	if err != nil {
+		return 0, nil, err
+	}
+	return entry.Proposal, l.Apply(index, entry), nil
+}
+
+// DecodeConflictTest is findConflictTest for an encoded entry.
+func (l *Ledger) DecodeConflictTest(command []byte) (statemachine.ConflictTest, error) {
+	entry, err := DecodeCommand(command)
+	return l.findConflictTest(entry.Command.Message), err
+}
+
+// Decoder implements statemachine.Decoder for ledgers.
+type Decoder struct{}
+
+// CheckCommand implements statemachine.Decoder.
+func (Decoder) CheckCommand(command []byte) error {
+	_, err := DecodeCommand(command)
+	return err
+}
+
+// NewSnapshotDecoder implements statemachine.Decoder.
+func (Decoder) NewSnapshotDecoder() statemachine.SnapshotDecoder {
+	return &snapshotDecoder{ledger: New(protocol.Route{})}
+}

@@ -1,0 +1,117 @@
+package records
+
+import (
+	"iter"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// history is the part of a record that is equal for objects that have moved together.
+type history struct {
+	epochs    [protocol.HistoryLength]protocol.EpochRecord
+	heldSince protocol.Timestamp
+}
+
+func (h *history) getHolder() protocol.PeerID { return h.epochs[0].Holder }
+
+// addEpoch returns the history that follows commit.
+func (h *history) addEpoch(commit protocol.EpochRecord) history {
+	next := history{heldSince: h.heldSince}
+	if h.getHolder() != commit.Holder {
+		next.heldSince = commit.CommittedAt
+	}
+	next.epochs[0] = commit
+	copy(next.epochs[1:], h.epochs[:])
+	return next
+}
+
+// AddEpoch returns the History and HeldSince that follow those of previous after commit.
+func AddEpoch(previous *protocol.Record, commit protocol.EpochRecord) ([protocol.HistoryLength]protocol.EpochRecord, protocol.Timestamp) {
+	next := (&history{previous.History, previous.HeldSince}).addEpoch(commit)
+	return next.epochs, next.heldSince
+}
+
+// sharedHistory is a history with the totals of the objects that refer to it.
+type sharedHistory struct {
+	history
+	byteCount    int64
+	objectCount  int32
+	damagedCount int32
+	knownSince   time.Duration // When this replica learned of the hold, on holdClock. It is not replicated state.
+}
+
+type historyIndex uint32
+
+// historyTable stores a history once for each batch. Replicas may differ in which equal histories they share.
+type historyTable struct {
+	slab[historyIndex, sharedHistory]
+	recent map[history]historyIndex // Allocated by the current entry or snapshot.
+	latest historyIndex
+	clock  holdClock
+}
+
+// holdClock gives a lower bound of each hold duration that needs no wall clock, because that of the leader
+// which dated a record may have been ahead.
+type holdClock struct {
+	isStarted       bool
+	origin, elapsed time.Duration
+}
+
+// AdvanceClock takes a reading of the monotonic clock. From the first call on, one must precede each command.
+func (t *Table) AdvanceClock(now time.Duration) {
+	clock := &t.histories.clock
+	if !clock.isStarted {
+		clock.isStarted, clock.origin = true, now
+	}
+	clock.elapsed = now - clock.origin
+}
+
+// MeasureHold returns for how long this replica has known that an object is on its holder.
+func (t *Table) MeasureHold(source *Object) time.Duration {
+	return t.histories.measureHold(t.getHistory(source))
+}
+
+func (t *historyTable) measureHold(shared *sharedHistory) time.Duration {
+	return t.clock.elapsed - shared.knownSince
+}
+
+// ReleaseRecentHistories frees the lookup table through which the objects of one command or snapshot share their histories.
+func (t *Table) ReleaseRecentHistories() { t.histories.recent = nil }
+
+// internHistory returns the index of a history equal to value. The caller must add an object to its totals.
+func (t *historyTable) internHistory(value *history) historyIndex {
+	if t.hasHistory(t.latest, value) {
+		return t.latest
+	}
+	t.latest = t.recent[*value]
+	if !t.hasHistory(t.latest, value) {
+		if t.recent == nil {
+			t.recent = map[history]historyIndex{}
+		}
+		t.latest = t.allocateValue()
+		t.getValue(t.latest).history, t.recent[*value] = *value, t.latest
+		t.getValue(t.latest).knownSince = t.clock.elapsed
+	}
+	return t.latest
+}
+
+func (t *historyTable) hasHistory(index historyIndex, value *history) bool {
+	return index != 0 && t.getValue(index).objectCount > 0 && t.getValue(index).history == *value
+}
+
+func (t *historyTable) freeIfUnused(index historyIndex) {
+	if t.getValue(index).objectCount == 0 {
+		t.freeValue(index)
+	}
+}
+
+func (t *historyTable) iterateHistories() iter.Seq[*sharedHistory] {
+	return func(yield func(*sharedHistory) bool) {
+		for index := range t.lastIndex {
+			if shared := t.getValue(index + 1); shared.objectCount > 0 && !yield(shared) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package records
+
+import "custody/internal/protocol"
+
+// scanPartLength is the number of records that one call of ScanCopies visits, which keeps an event short.
+const scanPartLength = 8192
+
+// HeldCopy is a current copy and its custody.
+type HeldCopy struct {
+	Ref       protocol.CopyRef
+	Holder    protocol.PeerID
+	HeldSince protocol.Timestamp
+	Damage    protocol.Code
+}
+
+// ScanCursor is the progress of a scan of one table. A scan starts from the zero value.
+type ScanCursor struct{ visited objectIndex }
+
+// ScanCopies visits a bounded number of copies, and reports whether the scan is complete. Commands may apply between
+// two calls. The scan visits once each object that exists throughout, in an order that differs between replicas.
+func (t *Table) ScanCopies(cursor *ScanCursor, visit func(HeldCopy)) (isComplete bool) {
+	for end := min(cursor.visited+scanPartLength, t.objects.lastIndex); cursor.visited < end; {
+		cursor.visited++
+		if current := t.objects.getValue(cursor.visited); current.history != 0 {
+			shared := t.getHistory(current)
+			visit(HeldCopy{Ref: current.Label.GetRef(), Holder: shared.getHolder(), HeldSince: shared.heldSince, Damage: current.Damage})
+		}
+	}
+	return cursor.visited == t.objects.lastIndex
+}
+
+// FindRecordedCopy returns the recorded copy of an object and its holder, or zero values.
+// It also answers while a recovery cannot vouch for the record, so a read must not use it.
+func (t *Table) FindRecordedCopy(id protocol.ObjectID) (recorded protocol.CopyRef, holder protocol.PeerID) {
+	if found := t.FindObject(id); found != nil {
+		return found.Label.GetRef(), t.GetHolder(found)
+	}
+	return protocol.CopyRef{}, 0
+}

@@ -1,0 +1,100 @@
+package records
+
+import (
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// The queries in this file take constant time, or time for each batch instead of each record.
+
+// GetObjectCount returns the number of records.
+func (t *Table) GetObjectCount() int { return t.index.Len() }
+
+// GetUnrecoveredCount returns the number of records whose damage is CodeUnrecovered.
+func (t *Table) GetUnrecoveredCount() int64 { return t.unrecoveredCount }
+
+// GetMeanObjectSize returns the mean size of the current copies, and at least 1.
+func (t *Table) GetMeanObjectSize() int64 { return max(1, t.byteCount/int64(max(1, t.index.Len()))) }
+
+func (t *Table) hasHistory(matches func(*sharedHistory) bool) bool {
+	for shared := range t.histories.iterateHistories() {
+		if matches(shared) {
+			return true
+		}
+	}
+	return false
+}
+
+// HasCustody reports whether the custody of any object satisfies matches.
+func (t *Table) HasCustody(matches func(holder protocol.PeerID, heldSince protocol.Timestamp) bool) bool {
+	return t.hasHistory(func(shared *sharedHistory) bool { return matches(shared.getHolder(), shared.heldSince) })
+}
+
+// MayNeedSpare reports whether any record is damaged, or names a holder that isRevoked accepts.
+func (t *Table) MayNeedSpare(isRevoked func(protocol.PeerID) bool) bool {
+	return t.hasHistory(func(shared *sharedHistory) bool { return shared.damagedCount > 0 || isRevoked(shared.getHolder()) })
+}
+
+// CountRecordsOf returns the number of records that name holder.
+func (t *Table) CountRecordsOf(holder protocol.PeerID) (recordCount int) {
+	for shared := range t.histories.iterateHistories() {
+		if shared.getHolder() == holder {
+			recordCount += int(shared.objectCount)
+		}
+	}
+	return recordCount
+}
+
+// HasUnrecoveredRecord reports whether such a record names holder. It reads the records only if holder has a damaged one.
+func (t *Table) HasUnrecoveredRecord(holder protocol.PeerID) bool {
+	if t.unrecoveredCount == 0 || !t.hasHistory(func(shared *sharedHistory) bool { return shared.damagedCount > 0 && shared.getHolder() == holder }) {
+		return false
+	}
+	for current := range t.IterateObjects(protocol.ObjectID{}) {
+		if current.Damage == protocol.CodeUnrecovered && t.GetHolder(current) == holder {
+			return true
+		}
+	}
+	return false
+}
+
+// Summarize returns the fields of a GroupStatus that describe records.
+// An object is overdue once it has had one holder for longer than maxHoldDuration.
+func (t *Table) Summarize(includesHolders bool, now protocol.Timestamp, maxHoldDuration time.Duration) *protocol.GroupStatus {
+	status := &protocol.GroupStatus{NamelessCount: int64(t.index.Len() - t.namedCount)}
+	holderIndexes := map[protocol.PeerID]int{}
+	var total protocol.HolderLoad
+	for shared := range t.histories.iterateHistories() {
+		heldSince := min(shared.heldSince, now-protocol.Timestamp(t.histories.measureHold(shared).Milliseconds()))
+		isOverdue := now.Sub(heldSince) > maxHoldDuration
+		addHistoryLoad(&total, shared, isOverdue)
+		if status.OldestHeldSince == 0 || heldSince < status.OldestHeldSince {
+			status.OldestHeldSince = heldSince
+		}
+		if !includesHolders {
+			continue
+		}
+		index, isListed := holderIndexes[shared.getHolder()]
+		if !isListed {
+			index = len(status.Holders)
+			holderIndexes[shared.getHolder()], status.Holders = index, append(status.Holders, protocol.HolderLoad{Holder: shared.getHolder()})
+		}
+		addHistoryLoad(&status.Holders[index], shared, isOverdue)
+	}
+	status.ObjectCount, status.ByteCount = total.ObjectCount, total.ByteCount
+	status.OverdueCount, status.DamagedCount = total.OverdueCount, total.DamagedCount
+	return status
+}
+
+func addHistoryLoad(load *protocol.HolderLoad, shared *sharedHistory, isOverdue bool) {
+	load.ObjectCount += int64(shared.objectCount)
+	load.ByteCount += shared.byteCount
+	load.DamagedCount += int64(shared.damagedCount)
+	if isOverdue {
+		load.OverdueCount += int64(shared.objectCount)
+	}
+	if isOverdue && shared.epochs[0].CommittedAt == shared.heldSince {
+		load.UnchangedOverdueCount += int64(shared.objectCount - shared.damagedCount)
+	}
+}

@@ -1,0 +1,193 @@
+// Package records stores the custody records of one ledger in little memory. It has no rule about when a record may change.
+//
+// A record is an Object, the history that it shares with its batch, and its details: the sealed name and the attributes.
+// journal/compact-ledger.md has the measurements.
+package records
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"github.com/tidwall/btree"
+
+	"custody/internal/protocol"
+)
+
+// Object is the fixed-size part of a record: 104 bytes without pointers. Its address is stable until RemoveObject.
+// Only the methods of Table may change Label, Epoch and Damage, because totals and running snapshots depend on them.
+type Object struct {
+	Label         protocol.Label
+	Epoch         uint64
+	Handoff       protocol.TransferID // The pending handoff, or zero. Package transfers maintains it.
+	history       historyIndex        // Zero only in a free object.
+	successor     objectIndex         // A hint for Cursor, which is not replicated state.
+	detailsBlock  blockIndex          // Zero if the record has neither a name nor attributes.
+	detailsOffset uint16
+	Damage        protocol.Code
+}
+
+type objectIndex uint32
+
+// indexEntry repeats the start of the ID, so that a search rarely reads another object than its result.
+type indexEntry struct {
+	idPrefix uint32
+	object   objectIndex // Zero in a search key, whose ID is Table.searchedID.
+}
+
+// Table is the set of a ledger's records.
+type Table struct {
+	index     *btree.BTreeG[indexEntry]
+	objects   slab[objectIndex, Object]
+	histories historyTable
+	details   detailsArena
+
+	byteCount        int64 // Sum of the current copies' sizes.
+	namedCount       int
+	unrecoveredCount int64
+
+	// These fields are not replicated state.
+	commitObserver func(protocol.Event)
+	encoders       []*Encoder
+	searchedID     protocol.ObjectID
+}
+
+// NewTable returns a table without records.
+func NewTable() *Table {
+	t := &Table{}
+	t.index = btree.NewBTreeGOptions(t.isEntryLess, btree.Options{NoLocks: true})
+	return t
+}
+
+func (t *Table) isEntryLess(left, right indexEntry) bool {
+	if left.idPrefix != right.idPrefix {
+		return left.idPrefix < right.idPrefix
+	}
+	return t.getEntryID(left).IsLess(t.getEntryID(right))
+}
+
+func (t *Table) getEntryID(entry indexEntry) protocol.ObjectID {
+	if entry.object == 0 {
+		return t.searchedID
+	}
+	return t.objects.getValue(entry.object).Label.Object
+}
+
+// newSearchKey returns a key that is valid until the next call.
+func (t *Table) newSearchKey(id protocol.ObjectID) indexEntry {
+	t.searchedID = id
+	return indexEntry{idPrefix: binary.BigEndian.Uint32(id[:])}
+}
+
+// findIndex returns zero if id has no record.
+func (t *Table) findIndex(id protocol.ObjectID) objectIndex {
+	entry, _ := t.index.Get(t.newSearchKey(id))
+	return entry.object
+}
+
+// getObject returns nil for index 0.
+func (t *Table) getObject(index objectIndex) *Object {
+	if index == 0 {
+		return nil
+	}
+	return t.objects.getValue(index)
+}
+
+// FindObject returns nil if id has no record. The caller may then insert one, or else change or remove the result.
+func (t *Table) FindObject(id protocol.ObjectID) *Object {
+	found := t.getObject(t.findIndex(id))
+	t.preserveObject(id, found)
+	return found
+}
+
+// IterateObjects yields the objects from start on, in ID order.
+func (t *Table) IterateObjects(start protocol.ObjectID) iter.Seq[*Object] {
+	return func(yield func(*Object) bool) {
+		t.index.Ascend(t.newSearchKey(start), func(entry indexEntry) bool { return yield(t.objects.getValue(entry.object)) })
+	}
+}
+
+func (t *Table) getHistory(source *Object) *sharedHistory {
+	return t.histories.getValue(source.history)
+}
+
+// GetHolder returns the peer that has the recorded copy.
+func (t *Table) GetHolder(source *Object) protocol.PeerID { return t.getHistory(source).getHolder() }
+
+// BuildRecord returns all fields of a record. The caller must not modify its name or attributes.
+func (t *Table) BuildRecord(source *Object) protocol.Record {
+	shared := t.getHistory(source)
+	name, attributes := t.GetDetails(source)
+	return protocol.Record{
+		Label: source.Label, Name: name, Attributes: attributes,
+		Epoch: source.Epoch, History: shared.epochs, HeldSince: shared.heldSince, Damage: source.Damage,
+	}
+}
+
+// addToTotals adds an object to the totals if sign is 1, and subtracts it if sign is -1.
+func (t *Table) addToTotals(source *Object, sign int32) {
+	shared, size := t.getHistory(source), int64(sign)*source.Label.Size
+	shared.objectCount += sign
+	shared.byteCount += size
+	t.byteCount += size
+	if source.Damage != protocol.CodeOK {
+		shared.damagedCount += sign
+	}
+	if source.Damage == protocol.CodeUnrecovered {
+		t.unrecoveredCount += int64(sign)
+	}
+}
+
+// InsertObject requires that FindObject has found no record of that ID. It copies the name and the attributes.
+func (t *Table) InsertObject(record protocol.Record) *Object {
+	entry := t.newSearchKey(record.Label.Object)
+	entry.object = t.objects.allocateValue()
+	inserted := t.objects.getValue(entry.object)
+	*inserted = Object{
+		Label: record.Label, Epoch: record.Epoch, Damage: record.Damage,
+		history: t.histories.internHistory(&history{epochs: record.History, heldSince: record.HeldSince}),
+	}
+	t.addToTotals(inserted, 1)
+	t.addDetails(entry.object, record.Name, record.Attributes)
+	t.index.Load(entry)
+	return inserted
+}
+
+// RemoveObject requires that the object has no pending handoff.
+func (t *Table) RemoveObject(removed *Object) {
+	t.removeDetails(removed)
+	t.addToTotals(removed, -1)
+	t.histories.freeIfUnused(removed.history)
+	entry, _ := t.index.Delete(t.newSearchKey(removed.Label.Object))
+	t.objects.freeValue(entry.object)
+}
+
+// BeginEpoch makes the labelled copy on commit.Holder the current one, in the epoch with the given number.
+func (t *Table) BeginEpoch(target *Object, label protocol.Label, epoch uint64, commit protocol.EpochRecord) {
+	t.preserveObject(label.Object, target) // A pending handoff may have found the target before an encoder began.
+	previous, next := target.history, t.getHistory(target).addEpoch(commit)
+	t.addToTotals(target, -1)
+	target.history, target.Label, target.Epoch, target.Damage = t.histories.internHistory(&next), label, epoch, protocol.CodeOK
+	t.addToTotals(target, 1)
+	if replaced, current := t.histories.getValue(previous), t.getHistory(target); replaced.getHolder() == commit.Holder {
+		current.knownSince = min(current.knownSince, replaced.knownSince)
+	}
+	t.histories.freeIfUnused(previous)
+	t.ReportCommit(protocol.Event{Object: label.Object, Epoch: epoch, EpochRecord: commit})
+}
+
+// SetDamage records why the current copy cannot be read, or CodeOK.
+func (t *Table) SetDamage(target *Object, damage protocol.Code) {
+	t.addToTotals(target, -1)
+	target.Damage = damage
+	t.addToTotals(target, 1)
+}
+
+// ObserveCommits sets a callback, or nil, that runs for each new custody epoch.
+func (t *Table) ObserveCommits(observer func(protocol.Event)) { t.commitObserver = observer }
+
+// ReportCommit is for an epoch that began with InsertObject instead of BeginEpoch.
+func (t *Table) ReportCommit(event protocol.Event) {
+	if t.commitObserver != nil {
+		t.commitObserver(event)
+	}
+}

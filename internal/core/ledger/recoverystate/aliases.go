@@ -1,0 +1,96 @@
+package recoverystate
+
+import (
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// Two timelines can store different contents under one version, so only its digest identifies an inherited content. The ledger
+// lists each further content under an alias: a version that is derived from the digest, and is never served.
+// The label on the disk does not change, so the leader translates the requests of its holder.
+
+// MayHaveAlias reports whether version may name more than one content.
+func (s *State) MayHaveAlias(version protocol.Version) bool {
+	return s.HasExtendedMetadata() && isInherited(s, version)
+}
+
+// IsOtherContent reports whether label may be from another timeline than listed, which has the same version.
+func (s *State) IsOtherContent(label, listed protocol.Label) bool {
+	return listed.Digest != label.Digest && s.MayHaveAlias(label.Version)
+}
+
+// assignAlias returns label with the version under which known lists its content, or would list it.
+func (s *State) assignAlias(label protocol.Label, known source) protocol.Label {
+	listed := findVersion(known.versions, label.Version)
+	if listed != nil && s.IsOtherContent(label, listed.Record.Label) || listed == nil && findVersion(known.versions, label.GetAlias()) != nil {
+		label.Version = label.GetAlias()
+	}
+	return label
+}
+
+func (s *State) resolveLabel(label protocol.Label) protocol.Label {
+	if !s.MayHaveAlias(label.Version) {
+		return label
+	}
+	return s.assignAlias(label, s.getSource(label.Object))
+}
+
+// NeedsDigest reports whether the recovery has seen signs of two timelines, so that ref may not be the listed content of its version.
+func (s *State) NeedsDigest(ref protocol.CopyRef) bool {
+	isForked := func(fork protocol.Position) bool {
+		return fork.GetGeneration() == protocol.Position(ref.Version).GetGeneration()
+	}
+	return s != nil && (ref.Version < s.metadata.uncomparedBelow || slices.ContainsFunc(s.metadata.forks, isForked)) &&
+		s.findListedVersion(ref.Object, ref.Version) != nil
+}
+
+// ResolveCopyAliases returns copies with the versions under which the ledger lists their contents. It does not modify copies.
+func (s *State) ResolveCopyAliases(holder protocol.PeerID, copies []protocol.CopyRef, digests protocol.CopyDigests) []protocol.CopyRef {
+	if !s.HasExtendedMetadata() {
+		return copies
+	}
+	resolved := slices.Clone(copies)
+	for index, ref := range copies {
+		if digest, isKnown := digests.FindDigest(index); isKnown {
+			resolved[index].Version = s.resolveLabel(protocol.Label{Object: ref.Object, Version: ref.Version, Digest: digest}).Version
+		} else {
+			resolved[index].Version = s.inferVersion(holder, ref)
+		}
+	}
+	return resolved
+}
+
+// inferVersion resolves a copy without a digest. If the ledger lists the same reference on another peer although holder
+// was asked, then holder has one of the other contents. The copy gets an obsolete alias only if all aliases are obsolete for it.
+func (s *State) inferVersion(holder protocol.PeerID, ref protocol.CopyRef) protocol.Version {
+	listed, listedHolder := s.ledger.Records.FindRecordedCopy(ref.Object)
+	if listed.Version != ref.Version {
+		listed, listedHolder = s.FindQuarantinedCopy(ref.Object, ref.Version)
+	}
+	isOtherCopy, inferred := listed == ref && listedHolder != holder && !s.IsUnasked(holder), ref
+	for _, known := range s.quarantined[ref.Object] {
+		switch label := known.Record.Label; {
+		case !label.Version.IsAlias():
+		case label.Transfer == ref.Transfer && known.Record.GetHolder() == holder:
+			return label.Version
+		case isOtherCopy && (inferred == ref || !s.IsQuarantined(inferred, nil)):
+			inferred.Version = label.Version
+		}
+	}
+	return inferred.Version
+}
+
+// ResolveRescueAliases is ResolveCopyAliases for a valid command.
+func (s *State) ResolveRescueAliases(command *protocol.PrepareHandoff) *protocol.PrepareHandoff {
+	if len(command.Labels) == 0 {
+		return command
+	}
+	resolved := *command
+	resolved.Copies, resolved.Labels = slices.Clone(command.Copies), slices.Clone(command.Labels)
+	for index, label := range command.Labels {
+		resolved.Labels[index] = s.resolveLabel(label)
+		resolved.Copies[index] = resolved.Labels[index].GetRef()
+	}
+	return &resolved
+}

@@ -1,0 +1,65 @@
+package recoverystate
+
+import "custody/internal/protocol"
+
+// A rollback can give one generation two timelines. A version that one of them has committed is then missing from the ledgers of the other,
+// so after a fork a missing record proves nothing. This file finds forks by the IDs of package timeline.
+// Each other fork_*.go file is a further, independent detector, which also works for the copies and ledgers that have no such ID.
+
+// AssumeFork protects the versions of a timeline that no source replica has. The position of the fork is unknown,
+// so a missing record only withholds each inherited version.
+func (s *State) AssumeFork() {
+	if s != nil {
+		s.metadata.uncomparedBelow = getFirstVersion(s.getGeneration())
+	}
+}
+
+// mergeTimeline retains the timeline of each generation's freshest log, which has every command that any source replica
+// of that timeline has applied. If it lacks a command that the other side has applied, the generation has forked.
+func (s *State) mergeTimeline(page *protocol.MergeSurvivor) {
+	isPageFresher := func(generation protocol.Generation) bool { return s.metadata.isPageFresher(page, generation) }
+	var appliedCommands []protocol.HistoryPoint // Of the logs that are not retained.
+	for _, pageLog := range page.Logs {
+		generation := pageLog.Applied.GetGeneration()
+		freshest, other, otherApplied := s.ledger.Timeline.GetSpans(), page.HistorySpanEnds, pageLog.Applied
+		if isPageFresher(generation) {
+			freshest, other, otherApplied = other, freshest, findLog(s.metadata.logs, generation).Applied
+		}
+		for _, end := range other {
+			if end.Position.GetGeneration() != generation || end.Position > otherApplied {
+				continue
+			}
+			appliedCommands = append(appliedCommands, end)
+			if freshest.Contradicts(end) {
+				s.metadata.assumeForkIn(generation)
+			}
+		}
+	}
+	if len(page.HistorySpanEnds) > 0 && isLastPage(page) {
+		s.ledger.Timeline.InheritSpans(page.HistorySpanEnds, isPageFresher)
+		s.ledger.Timeline.SplitSpans(appliedCommands...)
+	}
+}
+
+// RequiresForkAssumption reports whether a copy is obsolete only because the source replicas do not list its version,
+// although their timeline is not known to include its origin. Such a copy must not be wiped, and is quarantined after AssumeFork.
+// Where they lack the HistoryID, an unconfirmed wipe of ref on holder shows that their timeline includes the copy.
+func (s *State) RequiresForkAssumption(holder protocol.PeerID, ref protocol.CopyRef, origin protocol.HistoryPoint) bool {
+	if !s.HasExtendedMetadata() || origin.History == 0 || s.ledger.Timeline.GetHistoryID(origin.Position) == origin.History {
+		return false
+	}
+	known := s.getSource(ref.Object)
+	withoutFork := known.classifyVersion(ref.Object, ref.Version)
+	known.uncomparedBelow = getFirstVersion(s.getGeneration())
+	return known.classifyVersion(ref.Object, ref.Version) < withoutFork && (!s.isUnidentifiedEntry(origin.Position) || !s.ledger.HasCommittedCopy(holder, ref))
+}
+
+// isUnidentifiedEntry reports whether a source replica has applied position, but the ledger lacks its HistoryID.
+func (s *State) isUnidentifiedEntry(position protocol.Position) bool {
+	return position <= findLog(s.metadata.logs, position.GetGeneration()).Applied && s.ledger.Timeline.GetHistoryID(position) == 0
+}
+
+// NeedsUnconfirmedWipe reports whether RequiresForkAssumption may need the unconfirmed wipe of ref, because a listing of holder may still offer that copy.
+func (s *State) NeedsUnconfirmedWipe(holder protocol.PeerID, ref protocol.CopyRef) bool {
+	return s.IsUnasked(holder) && s.isUnidentifiedEntry(protocol.Position(ref.Transfer))
+}

@@ -1,0 +1,226 @@
+// Package transfers stores the pending handoffs and stores of one ledger. It maintains these invariants:
+//
+//   - A pending transfer has at least one pending object. Objects only ever leave a transfer.
+//   - An object has at most one pending handoff, which records.Object.Handoff names.
+//   - The key of a store item has at most one pending item.
+package transfers
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"custody/internal/core/ledger/records"
+	"custody/internal/protocol"
+)
+
+// Table is the set of a ledger's pending transfers.
+type Table struct {
+	pending    []*Transfer              // In ID order.
+	getApplied func() protocol.Position // Returns the ledger's position.
+
+	// These fields are not replicated state.
+	lastStore     protocol.Position
+	lastStoreEnd  protocol.Position
+	abortedStores abortedStoreWindow
+}
+
+// NewTable returns a table without transfers. getApplied returns the position of the entry that its ledger is applying, or has last applied.
+func NewTable(getApplied func() protocol.Position) *Table {
+	return &Table{getApplied: getApplied, lastStore: getApplied()}
+}
+
+// GetLastStore bounds the versions that this log has created. It returns the position of the last store that was opened, or else of ResetPositions.
+func (t *Table) GetLastStore() protocol.Position { return t.lastStore }
+
+// GetLastStoreEnd returns the position of the last entry that has committed or cancelled an item of a store, or zero.
+func (t *Table) GetLastStoreEnd() protocol.Position { return t.lastStoreEnd }
+
+// ResetPositions sets the result of GetLastStore, and clears that of GetLastStoreEnd.
+func (t *Table) ResetPositions(lastStore protocol.Position) {
+	t.lastStore, t.lastStoreEnd = lastStore, 0
+}
+
+// ListTransfers returns the pending transfers in ID order. The slice is valid until one opens or closes.
+func (t *Table) ListTransfers() []*Transfer { return t.pending }
+
+// GetFirstUndecided returns the position below which every transfer has committed or aborted.
+func (t *Table) GetFirstUndecided() protocol.Position {
+	if len(t.pending) > 0 {
+		return protocol.Position(t.pending[0].ID)
+	}
+	return t.getApplied() + 1
+}
+
+// FindTransfer returns nil unless id is pending.
+func (t *Table) FindTransfer(id protocol.TransferID) *Transfer {
+	index, found := slices.BinarySearchFunc(t.pending, id, func(pending *Transfer, id protocol.TransferID) int { return cmp.Compare(pending.ID, id) })
+	if !found {
+		return nil
+	}
+	return t.pending[index]
+}
+
+// FindFirst returns the oldest pending transfer that matches accepts, or nil.
+func (t *Table) FindFirst(matches func(*Transfer) bool) *Transfer {
+	if index := slices.IndexFunc(t.pending, matches); index >= 0 {
+		return t.pending[index]
+	}
+	return nil
+}
+
+// FindStore returns the pending store of a request, or nil.
+func (t *Table) FindStore(request protocol.RequestID) *Transfer {
+	return t.FindFirst(func(pending *Transfer) bool { return pending.IsStore() && pending.Request == request })
+}
+
+// IsPendingStore reports whether a transfer is a pending store that includes an object.
+func (t *Table) IsPendingStore(id protocol.TransferID, object protocol.ObjectID) bool {
+	pending := t.FindTransfer(id)
+	return pending != nil && pending.IsStore() && slices.Contains(pending.Objects, object)
+}
+
+// AttachObject adds a record to a new handoff. It replaces an earlier attempt of the same sender, and yields to any other handoff.
+func (t *Table) AttachObject(opened *Transfer, index int, target *records.Object) {
+	isAvailable := target.Handoff == 0
+	if !isAvailable && target.Handoff != opened.ID {
+		earlier := t.FindTransfer(target.Handoff)
+		isAvailable = earlier.Sender == opened.Sender && earlier.Attempt.IsLess(opened.Attempt)
+	}
+	if !isAvailable || opened.KeptLabels != nil && opened.isRepeated(index) {
+		opened.Codes[index] = protocol.CodeSuperseded
+		return
+	}
+	t.CancelHandoff(target)
+	opened.attachObject(index, target)
+}
+
+// OpenTransfer makes a new transfer pending, unless all its objects are refused. A store takes its keys from the earlier ones.
+func (t *Table) OpenTransfer(opened *Transfer) *protocol.Prepared {
+	if opened.IsStore() {
+		t.cancelKeys(opened.Items)
+		t.abortedStores.recordAttempt(opened, t.getApplied()-1)
+		t.lastStore = t.getApplied()
+	}
+	if slices.Contains(opened.Codes, protocol.CodeOK) {
+		t.pending = append(t.pending, opened)
+	}
+	return opened.GetPrepared()
+}
+
+// recordEnd ignores a handoff, because a recovery needs only the outcomes of versions.
+func (t *Table) recordEnd(ended *Transfer) {
+	if ended.IsStore() {
+		t.lastStoreEnd = t.getApplied()
+	}
+}
+
+// CloseTransfer removes a transfer that commits, or that a later attempt or generation replaces.
+func (t *Table) CloseTransfer(closed *Transfer) {
+	t.recordEnd(closed)
+	for _, target := range closed.handoffObjects {
+		if target != nil && target.Handoff == closed.ID {
+			target.Handoff = 0
+		}
+	}
+	t.pending = slices.DeleteFunc(t.pending, func(pending *Transfer) bool { return pending == closed })
+}
+
+// AbortTransfer removes a transfer that ends without an outcome.
+func (t *Table) AbortTransfer(aborted *Transfer) {
+	t.CloseTransfer(aborted)
+	if aborted.IsStore() && aborted.isEveryKeyPending() {
+		t.abortedStores.addStore(aborted, t.getApplied())
+	}
+}
+
+// cancelObject removes one object from a transfer, and aborts the transfer if none is left.
+func (t *Table) cancelObject(pending *Transfer, index int) {
+	t.recordEnd(pending)
+	pending.Codes[index] = protocol.CodeSuperseded
+	// A batch is usually cancelled in order, so the first search ends at once.
+	if !slices.Contains(pending.Codes[index:], protocol.CodeOK) && !slices.Contains(pending.Codes, protocol.CodeOK) {
+		t.AbortTransfer(pending)
+	}
+}
+
+// CancelHandoff removes an object from its pending handoff, if it has one.
+func (t *Table) CancelHandoff(target *records.Object) {
+	if target.Handoff != 0 {
+		pending := t.FindTransfer(target.Handoff)
+		target.Handoff = 0
+		t.cancelObject(pending, slices.Index(pending.handoffObjects, target))
+	}
+}
+
+// CancelItems cancels each pending item that isSelected accepts, in the stores whose IDs are at most lastID.
+func (t *Table) CancelItems(lastID protocol.TransferID, isSelected func(*protocol.StoreItem) bool) {
+	for _, pending := range slices.Clone(t.pending) {
+		if pending.ID > lastID {
+			return
+		}
+		for index, item := range pending.IteratePendingItems {
+			if isSelected(item) {
+				t.cancelObject(pending, index)
+			}
+		}
+	}
+}
+
+func (t *Table) cancelKeys(items []protocol.StoreItem) {
+	keys := map[protocol.RequestID]bool{}
+	for index := range items {
+		if key := items[index].Key; key != (protocol.RequestID{}) {
+			keys[key] = true
+		}
+	}
+	if len(keys) > 0 {
+		t.CancelItems(protocol.TransferID(t.getApplied()), func(item *protocol.StoreItem) bool { return keys[item.Key] })
+	}
+}
+
+// ShortenCommit returns a command that has the effect of command in this and every later state.
+// Objects only ever leave a transfer, so the log need not carry digests that all match now.
+func (t *Table) ShortenCommit(command *protocol.Commit) *protocol.Commit {
+	if pending := t.FindTransfer(command.Transfer); pending == nil || len(pending.ListUnverifiedIndexes(command)) > 0 {
+		return command
+	}
+	return &protocol.Commit{Transfer: command.Transfer, IsVerified: true}
+}
+
+// WriteSnapshot sets the table's field of snapshot.
+func (t *Table) WriteSnapshot(snapshot *protocol.LedgerSnapshot) {
+	for _, pending := range t.pending {
+		snapshot.Transfers = append(snapshot.Transfers, pending.PendingTransfer)
+	}
+}
+
+// ReadSnapshot is the inverse of WriteSnapshot. It attaches the handoffs to the records of table.
+func (t *Table) ReadSnapshot(snapshot *protocol.LedgerSnapshot, table *records.Table) error {
+	t.ResetPositions(snapshot.Applied)
+	for _, stored := range snapshot.Transfers {
+		restored, objectCount := &Transfer{PendingTransfer: stored}, len(stored.Objects)
+		if len(stored.Codes) != objectCount || restored.IsStore() && len(stored.Items) != objectCount {
+			return fmt.Errorf("snapshot transfer %d has %d objects, %d codes and %d items", stored.ID, objectCount, len(stored.Codes), len(stored.Items))
+		}
+		if last := len(t.pending) - 1; protocol.Position(stored.ID) > snapshot.Applied || last >= 0 && stored.ID <= t.pending[last].ID {
+			return fmt.Errorf("snapshot transfer %d is out of order at position %d", stored.ID, snapshot.Applied)
+		}
+		t.pending = append(t.pending, restored)
+		if restored.IsStore() {
+			continue
+		}
+		restored.handoffObjects = make([]*records.Object, objectCount)
+		for index, id := range stored.Objects {
+			if stored.Codes[index] != protocol.CodeOK || restored.MovesQuarantinedCopy(index) {
+				continue
+			}
+			target := table.FindObject(id)
+			if target == nil || target.Handoff != 0 {
+				return fmt.Errorf("snapshot transfer %d names object %s, which has no record or another handoff", stored.ID, id)
+			}
+			restored.attachObject(index, target)
+		}
+	}
+	return nil
+}
