@@ -14,8 +14,8 @@ var recoveryMutations = []mutation{
 		original: "&& !slices.Contains(g.Survivors, member.Peer)", replacement: "&& g.Generation == g.plan.claim.Replaced+1",
 	},
 	{
-		name: "silence of a survivor behind the route wipes", file: "core/recovery/plan.go", tests: "SurvivorBehindTheRoute",
-		original: "|| len(p.survivors) > 0 &&", replacement: "|| false &&", ignoresHistoryIDs: true,
+		name: "silence of a survivor behind the route wipes", file: "core/recovery/forks.go", tests: "SurvivorBehindTheRoute",
+		original: " || p.isRouteUnreached()", replacement: "", ignoresHistoryIDs: true,
 	},
 	{
 		name: "uncommitted copy of an evacuation is not offered", file: "core/recovery/candidates.go", tests: "InterruptedEvacuation",
@@ -23,7 +23,7 @@ var recoveryMutations = []mutation{
 	},
 	{
 		name: "poll is not confirmed", file: "core/recovery/generation.go", tests: "DuringThePoll",
-		original: "; g.poll.checkMajorityIsLost() != nil {", replacement: "; true {",
+		original: "if g.poll.checkMajorityIsLost() != nil {", replacement: "if true {",
 	},
 	{
 		name: "only the newest version is offered", file: "core/recovery/candidates.go", tests: "NoSecondAnswer",

@@ -55,11 +55,13 @@ func (g *groupRun) removeCandidates(command *protocol.Adopt, codes []protocol.Co
 	}
 	for index, label := range command.Labels {
 		if codes[index] == protocol.CodeOK && !isAdopted[label.Object] {
-			if isAdopted[label.Object] = true; !command.LacksBytes {
+			isAdopted[label.Object] = true
+			if !command.LacksBytes {
 				g.AdoptedCount++
 			}
 		}
-		if g.candidates[label.Object] = g.candidates[label.Object][1:]; len(g.candidates[label.Object]) == 0 {
+		g.candidates[label.Object] = g.candidates[label.Object][1:]
+		if len(g.candidates[label.Object]) == 0 {
 			delete(g.candidates, label.Object)
 		}
 	}
@@ -102,7 +104,7 @@ func (r *Run) applyProgress(g *groupRun, progress *protocol.RecoveryProgress) {
 		unasked := slices.Concat(excludePeers(r.listUnretiredPeers(), progress.AskedPeers), listAwaitedPeers(r.config.Table, progress), g.UnreachableWitnesses)
 		slices.Sort(unasked)
 		g.UnreachablePeers = append(g.UnreachablePeers, slices.Compact(unasked)...)
-		// Any survivor may lack the last stores, and a witness may have been recruited while it had copies.
+		// Any source replica may lack the last stores, and a witness may have been recruited while it had copies.
 		g.LostHolders = excludePeers(r.listRevokedPeers(), progress.AskedPeers)
 	}
 	g.isLossAccepted = len(g.LostHolders) <= progress.AcceptedLossCount

@@ -101,7 +101,8 @@ func (r *Run) listPages(peer protocol.PeerID, query protocol.ListCopies, done fu
 				g.candidates[label.Object] = append(g.candidates[label.Object], newCandidate(peer, listed))
 			}
 		}
-		if query.After = page.Next; page.HasMore {
+		if page.HasMore {
+			query.After = page.Next
 			r.listPages(peer, query, done)
 			return
 		}

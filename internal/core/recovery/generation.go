@@ -42,14 +42,15 @@ func (r *Run) sendPolls(peers []protocol.PeerID, request *protocol.PollGroups, d
 // confirmPoll asks the members of the newest route again, until it is a route that was known before they were asked.
 // An earlier answer may precede the replica of a witness that was recruited during the poll.
 func (r *Run) confirmPoll(g *groupRun, done func()) {
-	if g.poll.route = r.config.Table.GetRoute(g.Group); g.poll.checkMajorityIsLost() != nil {
+	g.poll.route = r.config.Table.GetRoute(g.Group)
+	if g.poll.checkMajorityIsLost() != nil {
 		done()
 		return
 	}
 	r.pollMembers(g, g.poll.route.Members, func(member protocol.Member, state *protocol.ReplicaState) {
-		g.poll.survivors = slices.DeleteFunc(g.poll.survivors, func(found survivor) bool { return found.peer == member.Peer })
+		g.poll.sources = slices.DeleteFunc(g.poll.sources, func(found sourceReplica) bool { return found.peer == member.Peer })
 		if state.Replica != 0 {
-			g.poll.survivors = append(g.poll.survivors, survivor{member.Peer, *state})
+			g.poll.sources = append(g.poll.sources, sourceReplica{member.Peer, *state})
 		}
 		r.config.Table.MergeRoute(state.Route)
 	}, func() {
@@ -83,7 +84,7 @@ func (r *Run) recordStates(peer protocol.PeerID, states *protocol.GroupStates) {
 	r.polledPeers[peer], r.supportedFormats[peer] = true, states.SupportedFormat
 	for _, state := range states.Replicas {
 		if g := r.groupsByID[state.Route.Group]; g != nil {
-			g.poll.survivors = append(g.poll.survivors, survivor{peer, state})
+			g.poll.sources = append(g.poll.sources, sourceReplica{peer, state})
 			r.config.Table.MergeRoute(state.Route)
 		}
 	}
@@ -129,17 +130,10 @@ func (r *Run) planGenerations(done func()) {
 // mayHaveSlowMajority reports whether the voters that have answered a ping, but not the poll, would complete a majority.
 // The replies to the poll are large, so their timeout may be due to the caller's own link.
 func (r *Run) mayHaveSlowMajority(g *groupRun) bool {
-	liveCount, slowCount := 0, 0
-	for _, member := range g.poll.route.Members {
-		switch {
-		case member.IsLearner:
-		case g.poll.isAlive(member):
-			liveCount++
-		case r.pingedPeers[member.Peer] && !r.polledPeers[member.Peer] && !r.config.Table.IsRetired(member.Peer):
-			slowCount++
-		}
-	}
-	return slowCount > 0 && liveCount+slowCount > g.poll.route.CountVoters()/2
+	slowCount := len(g.poll.listVoters(func(voter protocol.Member) bool {
+		return !g.poll.isAlive(voter) && r.pingedPeers[voter.Peer] && !r.polledPeers[voter.Peer] && !r.config.Table.IsRetired(voter.Peer)
+	}))
+	return slowCount > 0 && g.poll.isMajority(len(g.poll.listVoters(g.poll.isAlive))+slowCount)
 }
 
 func (r *Run) resumeGeneration(g *groupRun, status *protocol.GroupStatus) error {
@@ -149,14 +143,15 @@ func (r *Run) resumeGeneration(g *groupRun, status *protocol.GroupStatus) error 
 	}
 	g.route = r.config.Table.GetRoute(g.Group)
 	g.Generation, g.IsResumed = g.route.Position.GetGeneration(), true
-	// Of a finished recovery only the kept versions remain, and the names whose headers a rescue may have made readable.
+	// Of a finished recovery only the quarantined versions remain, and the names whose headers a rescue may have made readable.
 	g.IsOpen, g.IsFinished, g.ConfirmsAbsence = !status.Recovering, !status.Recovering, !status.Recovering
 	return nil
 }
 
 // checkNeedsRecovery returns an error that matches ErrGroupIsAlive if the run has found nothing to do.
 func (g *groupRun) checkNeedsRecovery() error {
-	if g.HasMajority = g.isHealthy; g.HasMajority {
+	g.HasMajority = g.isHealthy
+	if g.HasMajority {
 		return fmt.Errorf("%w: group %d has a majority and is not recovering", ErrGroupIsAlive, g.Group)
 	}
 	return nil
@@ -165,13 +160,15 @@ func (g *groupRun) checkNeedsRecovery() error {
 // planGeneration makes substitute the bootstrap member if no replica has survived.
 func (r *Run) planGeneration(g *groupRun, substitute protocol.PeerID) error {
 	randomClaimant := protocol.ReplicaID(r.config.Reactor.Random.Uint64() | 1)
-	g.plan = g.poll.planGeneration(survivor{substitute, protocol.ReplicaState{Replica: randomClaimant}})
+	g.plan = g.poll.planGeneration(sourceReplica{substitute, protocol.ReplicaState{Replica: randomClaimant}})
 	g.Generation = g.plan.claim.Generation
-	for _, found := range g.poll.survivors {
+	for _, found := range g.poll.sources {
 		g.Survivors = append(g.Survivors, found.peer)
 	}
 	r.findUnreachableWitnesses(g)
-	g.findLostWitnesses()
+	g.LostWitnesses = append(g.LostWitnesses, g.poll.listVoters(func(voter protocol.Member) bool {
+		return !g.poll.isAlive(voter) && !slices.Contains(g.UnreachableWitnesses, voter.Peer) && !g.poll.isUntrusted(voter)
+	})...)
 	if err := r.checkWaitingVoters(g); err != nil || r.options.IsDryRun {
 		return err
 	}
@@ -182,27 +179,13 @@ func (r *Run) planGeneration(g *groupRun, substitute protocol.PeerID) error {
 	return cmp.Or(r.awaitUnreachableWitnesses(g), r.checkLostWritesAreAccepted(g))
 }
 
-// findLostWitnesses must follow findUnreachableWitnesses.
-func (g *groupRun) findLostWitnesses() {
-	for _, member := range g.poll.route.Members {
-		if !member.IsLearner && !g.poll.isAlive(member) && !slices.Contains(g.UnreachableWitnesses, member.Peer) && !g.poll.isUntrusted(member) {
-			g.LostWitnesses = append(g.LostWitnesses, member.Peer)
-		}
-	}
-}
-
-// checkLostWritesAreAccepted refuses to guess. The survivors are the same whether the lost voters acknowledged further writes or were idle.
+// checkLostWritesAreAccepted refuses to guess. The source replicas are the same whether the lost voters acknowledged further writes or were idle.
 // A generation is planned only if no majority is alive. A voter that is away counts as lost, because no later step would notice its revocation.
 func (r *Run) checkLostWritesAreAccepted(g *groupRun) error {
 	if r.options.AcceptsLostWrites {
 		return nil
 	}
-	var missing []protocol.PeerID
-	for _, member := range g.poll.route.Members {
-		if !member.IsLearner && !g.poll.isAlive(member) {
-			missing = append(missing, member.Peer)
-		}
-	}
+	missing := g.poll.listVoters(func(voter protocol.Member) bool { return !g.poll.isAlive(voter) })
 	return fmt.Errorf("%w: %d of the %d voters of group %d are revoked, did not answer, cannot rule out an old disk, or have lost their log or a part of it: %v",
 		ErrWritesMayBeLost, len(missing), g.poll.route.CountVoters(), g.Group, missing)
 }
@@ -211,7 +194,8 @@ func (r *Run) awaitUnreachableWitnesses(g *groupRun) error {
 	if len(g.UnreachableWitnesses) == 0 || r.options.AcceptsStale {
 		return nil
 	}
-	if r.isMajorityRevoked(g.poll.route) {
+	// The voters that are not revoked may form a majority elsewhere, unless they are too few.
+	if unrevoked := g.poll.listVoters(func(voter protocol.Member) bool { return !r.config.Table.IsRevoked(voter.Peer) }); !g.poll.isMajority(len(unrevoked)) {
 		for _, member := range g.poll.route.Members {
 			if slices.Contains(g.UnreachableWitnesses, member.Peer) && !slices.Contains(g.Survivors, member.Peer) {
 				g.plan.awaitedWitnesses = append(g.plan.awaitedWitnesses, protocol.Member{Peer: member.Peer, Replica: member.Replica})
@@ -221,17 +205,6 @@ func (r *Run) awaitUnreachableWitnesses(g *groupRun) error {
 	}
 	return protocol.NewError(protocol.CodeUnreachable,
 		"witnesses %v of group %d did not answer, so wait for each, or if it is gone for good run 'custody revoke ID --force'", g.UnreachableWitnesses, g.Group)
-}
-
-// isMajorityRevoked reports whether the voters of route that are not revoked are too few for a majority.
-func (r *Run) isMajorityRevoked(route protocol.Route) bool {
-	remainingCount := 0
-	for _, member := range route.Members {
-		if !member.IsLearner && !r.config.Table.IsRevoked(member.Peer) {
-			remainingCount++
-		}
-	}
-	return remainingCount <= route.CountVoters()/2
 }
 
 func (r *Run) findUnreachableWitnesses(g *groupRun) {
@@ -282,7 +255,7 @@ func (r *Run) claimGenerations(done func()) {
 func (r *Run) bootstrapGenerations(done func()) {
 	visitItems(r.selectGroups((*groupRun).isPlanned), groupConcurrency, func(g *groupRun, done func()) {
 		request := &protocol.RecoverGroup{
-			Group: g.Group, Generation: g.Generation, LostMembers: g.poll.route.Members, AwaitedWitnesses: g.plan.awaitedWitnesses, MayBeForked: g.poll.mayBeForked(),
+			Group: g.Group, Generation: g.Generation, AwaitedWitnesses: g.plan.awaitedWitnesses, MayBeForked: g.poll.mayBeForked(),
 			AcceptsLostWrites: r.options.AcceptsLostWrites, Format: g.plan.format,
 		}
 		callPeer(r, g.plan.bootstrapMember, request, func(route *protocol.Route, err error) {

@@ -12,6 +12,7 @@ import (
 	"custody/internal/protocol"
 )
 
+// mergePageTimeout allows a page of 64 KiB to reach the leader, and its followers, over slow uplinks.
 const mergePageTimeout = 20 * time.Second
 
 // mergeBackoff grows until one of several witnesses that interrupt each other's merges has the time to finish.
@@ -94,7 +95,8 @@ func (r *Run) awaitMerges(g *groupRun, released []protocol.Member, deadline reac
 			releasable := slices.DeleteFunc(slices.Clone(awaited), func(member protocol.Member) bool {
 				return isMerging(member) || !hasNoLedger(member) && !r.options.AcceptsStale
 			})
-			switch g.unmergedWitnesses = slices.DeleteFunc(g.unmergedWitnesses, hasNoLedger); {
+			g.unmergedWitnesses = slices.DeleteFunc(g.unmergedWitnesses, hasNoLedger)
+			switch {
 			case len(releasable) > 0:
 				r.awaitMerges(g, releasable, deadline, done)
 			case slices.ContainsFunc(polled, isMerging):

@@ -14,7 +14,8 @@ const (
 	// A peer that is asleep therefore delays the others for a fraction of the reply timeout.
 	peerConcurrency = 256
 	peerSlotTimeout = 500 * time.Millisecond
-	retryDelay      = 100 * time.Millisecond
+	// retryDelay is the pause after a refusal for overload, which lasts only while that peer waits for its disk.
+	retryDelay = 100 * time.Millisecond
 	// diskTimeoutFactor extends the reply timeout of a peer that has answered the poll, because the later requests wait for its disk.
 	diskTimeoutFactor = 3
 	// groupsPerReplyTimeout scales the timeout of a poll. All replies share the caller's downlink, and their total size is proportional to the groups.
@@ -55,7 +56,8 @@ func (r *Run) listResponsivePeers() []protocol.PeerID {
 func (r *Run) visitPeers(peers []protocol.PeerID, visit func(peer protocol.PeerID, done func(error)), done func()) {
 	remainingCount := len(peers) + 1
 	countDown := func() {
-		if remainingCount--; remainingCount == 0 {
+		remainingCount--
+		if remainingCount == 0 {
 			done()
 		}
 	}

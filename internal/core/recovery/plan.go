@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"custody/internal/core/multiraft"
 	"custody/internal/protocol"
 )
 
@@ -16,17 +15,17 @@ var ErrGroupIsAlive = errors.New("the group needs no recovery")
 // ErrWritesMayBeLost is matched by the error for a group whose recovery needs Options.AcceptsLostWrites.
 var ErrWritesMayBeLost = errors.New("a recovery may undo acknowledged writes")
 
-// survivor is a replica that a peer reported. A disqualified one, such as the valid prefix of a damaged log, cannot vote but is a survivor.
-type survivor struct {
+// sourceReplica is a replica of a lost group that a peer reported. A disqualified one, such as the valid prefix of a damaged log, cannot vote but still counts.
+type sourceReplica struct {
 	peer protocol.PeerID
 	protocol.ReplicaState
 }
 
 // groupPoll is what the peers that are neither revoked nor retired reported about one group.
 type groupPoll struct {
-	route     protocol.Route // The newest known.
-	survivors []survivor
-	claims    []protocol.GenerationClaim // Distinct.
+	route   protocol.Route // The newest known.
+	sources []sourceReplica
+	claims  []protocol.GenerationClaim // Distinct.
 }
 
 // generationPlan describes the generation that would succeed a lost one.
@@ -34,55 +33,40 @@ type generationPlan struct {
 	claim            protocol.GenerationClaim
 	bootstrapMember  protocol.PeerID
 	awaitedWitnesses []protocol.Member
-	format           protocol.FormatVersion // The highest of any survivor.
+	format           protocol.FormatVersion // The highest of any source replica.
 }
+
+// listVoters returns the peers of the route's voters that isSelected accepts.
+func (p *groupPoll) listVoters(isSelected func(protocol.Member) bool) (peers []protocol.PeerID) {
+	for _, member := range p.route.Members {
+		if !member.IsLearner && isSelected(member) {
+			peers = append(peers, member.Peer)
+		}
+	}
+	return peers
+}
+
+func (p *groupPoll) isMajority(voterCount int) bool { return voterCount > p.route.CountVoters()/2 }
 
 // isAlive reports whether member has answered with a replica that may vote, and that vouches for its disk.
 func (p *groupPoll) isAlive(member protocol.Member) bool {
-	return slices.ContainsFunc(p.survivors, func(found survivor) bool {
+	return slices.ContainsFunc(p.sources, func(found sourceReplica) bool {
 		return found.Replica == member.Replica && !found.IsRetired && !found.IsUntrusted
 	})
 }
 
 // hasRouteEntry reports whether found may vote, and its log reaches the entry that created the route.
 // Every majority of the voters includes such a log, unless it was restored from backups.
-func (p *groupPoll) hasRouteEntry(found survivor) bool {
+func (p *groupPoll) hasRouteEntry(found sourceReplica) bool {
 	_, isMember := p.route.FindReplica(found.Replica)
 	return isMember && !found.IsRetired && found.LastIndex >= p.route.Position.GetIndex()
-}
-
-// mayBeForked reports whether a survivor has committed another entry at the position of the route, no survivor reaches that position,
-// or a majority of the voters has lost writes, and so may have committed entries of its own.
-func (p *groupPoll) mayBeForked() bool {
-	rolledBackCount := 0
-	for _, found := range p.survivors {
-		committed := protocol.NewPosition(found.Route.Position.GetGeneration(), found.CommitIndex)
-		if found.IsRetired && found.Route.Position < p.route.Position && p.route.Position <= committed {
-			return true
-		}
-		if multiraft.IsMajorityRolledBack(found.Route, found.Watermarks) {
-			return true
-		}
-		if member, isMember := p.route.FindReplica(found.Replica); isMember && !member.IsLearner && !p.hasRouteEntry(found) {
-			rolledBackCount++
-		}
-	}
-	reachesRoute := func(found survivor) bool {
-		return protocol.NewPosition(found.Route.Position.GetGeneration(), found.LastIndex) >= p.route.Position
-	}
-	return rolledBackCount > p.route.CountVoters()/2 || len(p.survivors) > 0 && !slices.ContainsFunc(p.survivors, reachesRoute)
 }
 
 // checkMajorityIsLost returns an error if a majority of the voters answered, and can elect a leader that knows the route. It matches ErrGroupIsAlive
 // only in generation 0, because a poll does not show whether the recovery of a later generation has finished.
 func (p *groupPoll) checkMajorityIsLost() error {
-	liveCount := 0
-	for _, member := range p.route.Members {
-		if !member.IsLearner && p.isAlive(member) {
-			liveCount++
-		}
-	}
-	if liveCount <= p.route.CountVoters()/2 || !slices.ContainsFunc(p.survivors, p.hasRouteEntry) {
+	liveCount := len(p.listVoters(p.isAlive))
+	if !p.isMajority(liveCount) || !slices.ContainsFunc(p.sources, p.hasRouteEntry) {
 		return nil
 	}
 	if generation := p.route.Position.GetGeneration(); generation > 0 {
@@ -95,13 +79,14 @@ func (p *groupPoll) checkMajorityIsLost() error {
 		ErrGroupIsAlive, liveCount, p.route.CountVoters(), p.route.Group)
 }
 
-// planGeneration sorts the survivors, and chooses the number of the next generation and the replica that it starts from.
+// planGeneration sorts the source replicas, and chooses the number of the next generation and the replica that it starts from.
 // substitute is used if no replica has survived.
-func (p *groupPoll) planGeneration(substitute survivor) *generationPlan {
+func (p *groupPoll) planGeneration(substitute sourceReplica) *generationPlan {
 	origin := substitute
-	if slices.SortFunc(p.survivors, compareFreshness); len(p.survivors) > 0 {
+	slices.SortFunc(p.sources, compareFreshness)
+	if len(p.sources) > 0 {
 		// Repeated and concurrent runs make the same claim.
-		origin = p.survivors[0]
+		origin = p.sources[0]
 	}
 	replaced := p.route.Position.GetGeneration()
 	claim := protocol.GenerationClaim{Group: p.route.Group, Generation: replaced + 1, Replaced: replaced, Claimant: origin.Replica}
@@ -114,7 +99,7 @@ func (p *groupPoll) planGeneration(substitute survivor) *generationPlan {
 		}
 	}
 	plan := &generationPlan{claim: claim, bootstrapMember: origin.peer}
-	for _, other := range p.survivors {
+	for _, other := range p.sources {
 		plan.format = max(plan.format, other.Format)
 		// The longest log need not have the highest commit index.
 		if other.peer != origin.peer && other.Route.Position.GetGeneration() == origin.Route.Position.GetGeneration() {
@@ -125,7 +110,7 @@ func (p *groupPoll) planGeneration(substitute survivor) *generationPlan {
 }
 
 // compareFreshness is a total order of replicas, the freshest first.
-func compareFreshness(left, right survivor) int {
+func compareFreshness(left, right sourceReplica) int {
 	return cmp.Or(
 		cmp.Compare(right.Route.Position.GetGeneration(), left.Route.Position.GetGeneration()),
 		cmp.Compare(right.LastTerm, left.LastTerm), cmp.Compare(right.LastIndex, left.LastIndex), cmp.Compare(left.Replica, right.Replica))

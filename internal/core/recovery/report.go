@@ -13,7 +13,7 @@ func (r *Run) completeReports(done func()) {
 	}, func() { r.reportRecords(done) })
 }
 
-// reportRecords reads the kept versions of each rebuilt group, and the number of records on each holder.
+// reportRecords reads the quarantined versions of each rebuilt group, and the number of records on each holder.
 func (r *Run) reportRecords(done func()) {
 	groups := r.selectGroups(func(g *groupRun) bool { return g.IsResumed || !g.IsDryRun })
 	visitItems(groups, groupConcurrency, func(g *groupRun, done func()) {

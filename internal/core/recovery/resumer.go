@@ -11,6 +11,7 @@ import (
 const (
 	// A leader pings at most maxProbedPeerCount awaited peers at a time, in turn.
 	maxProbedPeerCount = 16
+	// leaderReplyTimeout is Config.ReplyTimeout for a leader's runs. A peer that misses it is asked again in a later run.
 	leaderReplyTimeout = 5 * time.Second
 )
 
@@ -72,7 +73,8 @@ func (r *resumer) probePeers() {
 }
 
 func (r *resumer) startRun(askedPeers []protocol.PeerID, unresponsivePeers map[protocol.PeerID]bool) {
-	if r.stalledRunCount++; len(askedPeers) != r.askedCount {
+	r.stalledRunCount++
+	if len(askedPeers) != r.askedCount {
 		r.askedCount, r.stalledRunCount = len(askedPeers), 0
 	}
 	route := r.leader.GetRoute()

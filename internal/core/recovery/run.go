@@ -34,10 +34,10 @@ type Options struct {
 	IsDryRun bool
 	// AcceptsStale starts and opens a group although some peers cannot be asked. It may then serve superseded versions.
 	AcceptsStale bool
-	// AcceptsLoss finishes a recovery although revoked peers may have held objects that no survivor records.
+	// AcceptsLoss finishes a recovery although revoked peers may have held objects that no source replica records.
 	// With AcceptsStale the group confirms absences although some peers were not asked.
 	AcceptsLoss bool
-	// AcceptsLostWrites starts a generation although the lost voters may have acknowledged writes that no survivor knows.
+	// AcceptsLostWrites starts a generation although the lost voters may have acknowledged writes that no source replica knows.
 	AcceptsLostWrites bool
 }
 
@@ -55,7 +55,7 @@ type Report struct {
 	LostWitnesses []protocol.PeerID `json:"lost_witnesses"`
 	// WaitingWitnesses could not rule out an old disk after a reboot. They would complete a majority.
 	WaitingWitnesses []protocol.PeerID `json:"waiting_witnesses,omitempty"`
-	// UnreachableWitnesses may have a fresher replica than any survivor, or may form a majority elsewhere.
+	// UnreachableWitnesses may have a fresher replica than any source replica, or may form a majority elsewhere.
 	// Once the generation has started, they are those whose ledgers it awaits.
 	UnreachableWitnesses []protocol.PeerID `json:"unreachable_witnesses"`
 	// FoundObjectCount counts the objects with a copy from an earlier generation on a reachable peer.
@@ -67,7 +67,7 @@ type Report struct {
 	UnreachablePeers []protocol.PeerID `json:"unreachable_peers"`
 	// DamagedPeers answered, but do not count as asked, because a damaged label may hide the newest copy of an object.
 	DamagedPeers []protocol.PeerID `json:"damaged_peers,omitempty"`
-	// LostHolders were revoked unasked, and may have held objects that no survivor records. Only AcceptsLoss finishes such a recovery.
+	// LostHolders were revoked unasked, and may have held objects that no source replica records. Only AcceptsLoss finishes such a recovery.
 	LostHolders []protocol.PeerID `json:"lost_holders"`
 	// ConfirmsAbsence means that the group answers "not found", completes its listings and accepts conditional creates.
 	ConfirmsAbsence bool `json:"confirms_absence"`
@@ -138,7 +138,7 @@ type groupRun struct {
 	// hasUnreadHeader means that a later run could read a header that this one could not.
 	hasUnreadHeader bool
 	isLossAccepted  bool
-	// acceptsCopies also holds after a finished recovery, which lists late copies among the kept ones.
+	// acceptsCopies also holds after a finished recovery, which lists late copies among the quarantined ones.
 	acceptsCopies bool
 	// isHealthy means that the group had finished its recovery, and had every name, when the run began.
 	isHealthy bool

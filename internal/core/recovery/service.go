@@ -102,7 +102,8 @@ func (s *Service) startSave() {
 	waiters, isDirty := s.saveWaiters, s.isDirty
 	s.saveWaiters, s.isDirty, s.isSaving = nil, false, true
 	finishSave := func(err error) {
-		if s.isSaving = false; err != nil {
+		s.isSaving = false
+		if err != nil {
 			s.config.Reactor.Logger.Error("saving the claims and fences of recoveries failed", "error", err)
 			s.isDirty = true
 		}

@@ -24,7 +24,8 @@ func visitItems[Item any](items []Item, limit int, visit func(item Item, done fu
 		if isStarting {
 			return
 		}
-		for isStarting = true; len(items) > 0 && activeCount < limit; {
+		isStarting = true
+		for len(items) > 0 && activeCount < limit {
 			item := items[0]
 			items, activeCount = items[1:], activeCount+1
 			visit(item, func() {
@@ -32,7 +33,8 @@ func visitItems[Item any](items []Item, limit int, visit func(item Item, done fu
 				startVisits()
 			})
 		}
-		if isStarting = false; activeCount == 0 {
+		isStarting = false
+		if activeCount == 0 {
 			done()
 		}
 	}
@@ -51,7 +53,7 @@ func callGroup[Reply protocol.Message](r *Run, g *groupRun, request protocol.Mes
 			return
 		}
 		if protocol.GetCode(err) == protocol.CodeNoMajority {
-			err = fmt.Errorf("generation %d exists but needs %d voters of this release, and repeating the command resumes it: %w", g.Generation, protocol.MinVoterCount, err)
+			err = fmt.Errorf("generation %d exists but needs %d voters, and repeating the command resumes it: %w", g.Generation, protocol.MinVoterCount, err)
 		}
 		g.Err = cmp.Or(g.Err, err)
 		abandon()
@@ -69,7 +71,8 @@ func callGroup[Reply protocol.Message](r *Run, g *groupRun, request protocol.Mes
 func (r *Run) visitPages(g *groupRun, query protocol.ListRecords, visit func(records []protocol.Record, done func()), done func()) {
 	callGroup(r, g, new(query), done, func(page *protocol.RecordPage) {
 		visit(page.Records, func() {
-			if query.Start = page.Next; page.HasMore {
+			if page.HasMore {
+				query.Start = page.Next
 				r.visitPages(g, query, visit, done)
 			} else {
 				done()

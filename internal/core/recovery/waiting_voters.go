@@ -7,16 +7,17 @@ import (
 )
 
 // listWaitingMajority returns the untrusted voters, if they form a majority with the living ones.
-func (p *groupPoll) listWaitingMajority() (waiting []survivor) {
+func (p *groupPoll) listWaitingMajority() (waiting []sourceReplica) {
 	count := 0
-	for _, found := range p.survivors {
+	for _, found := range p.sources {
 		if member, isMember := p.route.FindReplica(found.Replica); isMember && !member.IsLearner && !found.IsRetired {
-			if count++; found.IsUntrusted {
+			count++
+			if found.IsUntrusted {
 				waiting = append(waiting, found)
 			}
 		}
 	}
-	if count <= p.route.CountVoters()/2 {
+	if !p.isMajority(count) {
 		return nil
 	}
 	return waiting
@@ -32,7 +33,7 @@ func (r *Run) checkWaitingVoters(g *groupRun) error {
 	}
 	slices.Sort(awaited)
 	mayReturn := slices.DeleteFunc(slices.Compact(slices.Clone(awaited)), func(peer protocol.PeerID) bool {
-		hasLog := slices.ContainsFunc(g.poll.survivors, func(found survivor) bool { return found.peer == peer && !found.IsRetired })
+		hasLog := slices.ContainsFunc(g.poll.sources, func(found sourceReplica) bool { return found.peer == peer && !found.IsRetired })
 		return r.config.Table.IsRetired(peer) || !hasLog && !r.unresponsivePeers[peer]
 	})
 	switch {
@@ -51,7 +52,7 @@ func (r *Run) checkWaitingVoters(g *groupRun) error {
 
 // isUntrusted reports whether member has answered with a log that it cannot vouch for.
 func (p *groupPoll) isUntrusted(member protocol.Member) bool {
-	return slices.ContainsFunc(p.survivors, func(found survivor) bool {
+	return slices.ContainsFunc(p.sources, func(found sourceReplica) bool {
 		return found.Replica == member.Replica && found.IsUntrusted && !found.IsRetired
 	})
 }

@@ -47,7 +47,7 @@ func (s *Service) reportObjects(replica *multiraft.Replica, objects []protocol.O
 		if !isKnown {
 			return protocol.NewError(protocol.CodeNotWitness, "witness %s is catching up with group %d", s.reactor.Self, state.GetRoute().Group)
 		}
-		// A restored log lacks the change of a known route. Callers of earlier releases compare no routes.
+		// A restored log lacks the change of a known route. The caller may not know that route.
 		if known := s.table.GetRoute(state.GetRoute().Group).Position; known > report.Applied {
 			conflict = max(conflict, known)
 		}
