@@ -21,7 +21,7 @@ func (c *Client) CopyKeptVersion(ctx context.Context, id ObjectID, version Versi
 	}
 	defer body.Close()
 	if location := reply.Location; location.Holder != holder || location.Copy.Version != version {
-		return "", protocol.NewError(CodeSuperseded, "peer %s did not send version %d: it has handed the copy off, or runs an earlier release", holder, version)
+		return "", protocol.NewError(CodeSuperseded, "peer %s did not send version %d: it has handed the copy off", holder, version)
 	}
 	header, err := c.keys.ReadHeader(id, body)
 	if err != nil {

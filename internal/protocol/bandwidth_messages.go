@@ -1,15 +1,5 @@
 package protocol
 
-import "time"
-
-// ProbeDelay is sent only by older peers, and is refused.
-type ProbeDelay struct{}
-
-// ProbeArrival was the reply to ProbeDelay. It keeps its message kind reserved.
-type ProbeArrival struct {
-	Time time.Duration
-}
-
 // HandoffFailure is the cause of a failed handoff.
 type HandoffFailure string
 

@@ -89,7 +89,8 @@ type Order struct {
 	ClearedAlerts []uint64
 	// DomainPeers, in OrderAlert, are those of Peers that are named because they were in Domain.
 	DomainPeers []PeerID
-	// Format is the target version of an OrderFormat.
+	// Format is the target version of an OrderFormat. An OrderDrain that has one affects only peers of FormatBase, which ignore this field.
+	// It makes them treat Peers as later releases treat those below the target, and it ends for each peer with its upgrade.
 	Format FormatVersion
 }
 

@@ -13,6 +13,7 @@ import (
 
 const (
 	storedFixturePath  = "testdata/structs_v1.json"
+	baseFixturePath    = "testdata/structs_c229af4.json"
 	currentFixturePath = "testdata/structs_v2.json"
 )
 
@@ -82,8 +83,7 @@ func getEncodedForm(value Message) Message {
 	return value
 }
 
-// expectFixturesDecode returns the names of the fixtures in the file at path.
-func expectFixturesDecode(t *testing.T, path string) (names []string) {
+func readFixtures(t *testing.T, path string) map[string]structFixture {
 	t.Helper()
 	fixtures := map[string]structFixture{}
 	text, err := os.ReadFile(path)
@@ -93,6 +93,13 @@ func expectFixturesDecode(t *testing.T, path string) (names []string) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return fixtures
+}
+
+// expectFixturesDecode returns the names of the fixtures in the file at path.
+func expectFixturesDecode(t *testing.T, path string) (names []string) {
+	t.Helper()
+	fixtures := readFixtures(t, path)
 	for _, value := range createEncodedStructs() {
 		name, form := GetMessageName(value), getEncodedForm(value)
 		fixture, exists := fixtures[name]
@@ -130,7 +137,34 @@ func TestAppendedFieldsOfStoredStructsKeepTheirOrder(t *testing.T) {
 
 // These fixtures are the shorter encodings that peers of release c229af4 send. -update-fixtures does not rewrite them.
 func TestReleasedStructsDecodeToTheSameFields(t *testing.T) {
-	expectFixturesDecode(t, "testdata/structs_c229af4.json")
+	expectFixturesDecode(t, baseFixturePath)
+}
+
+func TestOnlyMessagesThatHaveGrownSinceTheReleaseBeforeTheBaseAreRefused(t *testing.T) {
+	base, obsolete := readFixtures(t, baseFixturePath), readFixtures(t, "testdata/structs_71a83a0.json")
+	decodeFrame := func(fixture structFixture) Message {
+		var payload Payload
+		if err := DecodeFrame(fixture.Encoded, &payload); err != nil {
+			t.Fatal(err)
+		}
+		return payload.Message
+	}
+	refusedCount := 0
+	for _, message := range CreateEmptyMessages() {
+		name := GetMessageName(message)
+		if fixture, exists := base[name]; exists && decodeFrame(fixture) == errObsoleteRelease {
+			t.Errorf("%s of c229af4 is refused", name)
+		}
+		if _, hasGrown := baseFieldCounts[reflect.TypeOf(message).Elem()]; hasGrown {
+			refusedCount++
+			if err := Authorize(Caller{Role: RolePeer}, decodeFrame(obsolete[name])); err != errObsoleteRelease {
+				t.Errorf("%s of 71a83a0 gets the error %v, expected a request to upgrade", name, err)
+			}
+		}
+	}
+	if refusedCount != len(baseFieldCounts) {
+		t.Errorf("%d of the %d types of baseFieldCounts are messages", refusedCount, len(baseFieldCounts))
+	}
 }
 
 func TestCurrentStructsDecodeToTheSameFields(t *testing.T) {

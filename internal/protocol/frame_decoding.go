@@ -18,6 +18,7 @@ const (
 )
 
 // DecodeFrame is Decode for an Envelope or a Payload from the network. It refuses one whose lists are out of proportion to its size.
+// If a build before c229af4 has sent the message, value receives an Error instead.
 func DecodeFrame(encoded []byte, value msgp.Unmarshaler) error {
 	return (&frameScanner{}).decodeFrame(encoded, value)
 }
@@ -37,12 +38,14 @@ type frameScanner struct {
 	allocationSize int64   // Of the lists that a decoder would create, in bytes.
 	// The input from the start of a denied message, and that after its end. A frame has at most one.
 	deniedInput, followingInput []byte
+	isObsolete                  bool // A message has fewer fields than baseFieldCounts.
 }
 
 func (s *frameScanner) decodeFrame(encoded []byte, value msgp.Unmarshaler) error {
 	frameLayout := payloadLayout
-	if _, isEnvelope := value.(*Envelope); isEnvelope {
-		frameLayout = envelopeLayout
+	body, _ := value.(*Payload)
+	if envelope, isEnvelope := value.(*Envelope); isEnvelope {
+		frameLayout, body = envelopeLayout, &envelope.Body
 	}
 	rest, err := s.scanValue(encoded, frameLayout, 0)
 	if limit := max(maxExpansionFactor*int64(len(encoded)), minAllocationLimit); err == nil && s.allocationSize > limit {
@@ -51,7 +54,13 @@ func (s *frameScanner) decodeFrame(encoded []byte, value msgp.Unmarshaler) error
 	if s.deniedInput != nil {
 		encoded = slices.Concat(encoded[:len(encoded)-len(s.deniedInput)], msgp.AppendArrayHeader(nil, 0), s.followingInput)
 	}
-	return decodeScanned(encoded, value, rest, err)
+	if err := decodeScanned(encoded, value, rest, err); err != nil {
+		return err
+	}
+	if s.isObsolete {
+		body.Message = errObsoleteRelease
+	}
+	return nil
 }
 
 // scanValue returns the input after one value, and so proves that each announced element is present.
@@ -71,6 +80,7 @@ func (s *frameScanner) scanValue(input []byte, valueLayout *layout, depth int) (
 	if valueLayout.isPayload && length == 2 {
 		return s.scanMessage(input, depth+1)
 	}
+	s.isObsolete = s.isObsolete || length < valueLayout.minFieldCount
 	s.allocationSize += int64(length) * valueLayout.elementSize
 	for index := uint32(0); index < length && err == nil; index++ {
 		input, err = s.scanValue(input, valueLayout.getChild(index), depth+1)
@@ -100,10 +110,11 @@ func (r registration) mayAdmit(sender Caller) bool {
 
 // layout describes where the encoding of a type makes its decoder allocate a list.
 type layout struct {
-	isPayload   bool
-	fields      []*layout // Of a struct.
-	element     *layout   // Of a slice or an array.
-	elementSize int64     // Of a slice, in bytes.
+	isPayload     bool
+	fields        []*layout // Of a struct.
+	minFieldCount uint32    // Of a message, from baseFieldCounts.
+	element       *layout   // Of a slice or an array.
+	elementSize   int64     // Of a slice, in bytes.
 }
 
 var (
@@ -117,6 +128,7 @@ func indexLayouts() map[kind]*layout {
 	layouts := map[kind]*layout{}
 	for messageType, entry := range registrationsByType {
 		layouts[entry.kind] = newLayout(messageType.Elem())
+		layouts[entry.kind].minFieldCount = baseFieldCounts[messageType.Elem()]
 	}
 	return layouts
 }

@@ -30,10 +30,9 @@ type Offer struct {
 	SenderLatency time.Duration
 	// ChecksGroup makes the peer accept only once the group's leader has answered it.
 	ChecksGroup bool
-	// IsWithdrawn ends the reservation of an accepted offer for ByteCount bytes. ObjectCount is then zero, which an earlier release refuses.
-	IsWithdrawn bool
-	// FairByteCount is the mean load of a peer by the ledger of the group. Only a store has it, and only earlier builds read it.
-	FairByteCount int64
+	// IsWithdrawn ends the reservation of an accepted offer for ByteCount bytes. ObjectCount is then zero.
+	IsWithdrawn   bool
+	FairByteCount int64 // Unused.
 }
 
 // ShareLimit makes a peer decline an Offer after which it would exceed either field. Zero means no limit.
@@ -49,7 +48,7 @@ type LoadReport struct {
 	Uplink      int64 // Bytes per second, or zero if no limit is known.
 	IsDeclined  bool  // The offer has a ShareLimit, and the peer exceeds it or has no room on its link. Nothing is reserved.
 	IsBehind    bool  // Its own handoffs are late, or its downlink is full.
-	Storage     int64 // The bytes that it holds or has room for. It is zero from an earlier release.
+	Storage     int64 // The bytes that it holds or has room for.
 	// IsFull accompanies IsDeclined if the peer has no storage for the transfer, so it also refuses an offer without a ShareLimit.
 	IsFull bool
 }

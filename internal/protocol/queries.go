@@ -223,7 +223,7 @@ type PlacementHints struct {
 	Collector       PeerID
 	CollectorRoom   int       // Number of objects that would fill the collector's batch.
 	FairByteCount   int64     // Estimated mean number of bytes per peer.
-	EligibleCount   int       // The peers over which the means are taken. Zero from an earlier release.
+	EligibleCount   int       // The peers over which the means are taken.
 	TransferHistory HistoryID // Of the command that prepared GetPlacementHints.ReceivedTransfer.
 }
 

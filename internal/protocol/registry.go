@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// kind is the wire tag of a message type. A released kind is never reassigned.
+// kind is the wire tag of a message type. A released kind is never reassigned: 85, 86, 185 and 186 are retired.
 type kind uint8
 
 type registration struct {
@@ -89,7 +89,7 @@ var custodyRegistrations = []registration{
 }
 
 var registrationsByKind, registrationsByType = indexRegistrations(
-	slices.Concat(custodyRegistrations, formatRegistrations, linkRegistrations, readRegistrations, viewRegistrations, directoryRegistrations, peerRegistrations, identityRegistrations, recoveryRegistrations, reachabilityRegistrations, membershipRegistrations))
+	slices.Concat(custodyRegistrations, formatRegistrations, readRegistrations, viewRegistrations, directoryRegistrations, peerRegistrations, identityRegistrations, recoveryRegistrations, reachabilityRegistrations, membershipRegistrations))
 
 func indexRegistrations(entries []registration) (map[kind]registration, map[reflect.Type]registration) {
 	byKind, byType := map[kind]registration{}, map[reflect.Type]registration{}
@@ -104,6 +104,9 @@ func indexRegistrations(entries []registration) (map[kind]registration, map[refl
 
 // Authorize returns a CodeDenied error unless the caller's role and standing let it send the message as a request.
 func Authorize(caller Caller, message Message) *Error {
+	if message == errObsoleteRelease {
+		return errObsoleteRelease
+	}
 	entry := registrationsByType[reflect.TypeOf(message)]
 	if !entry.admitsStanding(caller) {
 		return NewStandingDenial(caller)

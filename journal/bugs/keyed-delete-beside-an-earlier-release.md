@@ -6,4 +6,4 @@
 - **Fix:** It also passes a failure that contradicts the record which it has just read.
 - **Cost:** A keyed delete that loses a race takes one more round.
 - **Limit:** Such a leader's replayed failure looks like a new one if it is true of the document again. A process then gets that failure instead of the key's later success, until the witnesses are upgraded.
-- **Test:** `TestKeyedDeletePassesAFailureThatContradictsItsRecord`.
+- **Removed:** The rule and its test went when `71a83a0` could no longer run beside later releases.

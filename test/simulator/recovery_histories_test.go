@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"custody/internal/core/reactor"
 	"custody/internal/core/recovery"
 	"custody/internal/core/routing"
 	"custody/internal/protocol"
@@ -193,36 +192,6 @@ func TestRestoredGroupWipesACopyThatItHasRecordedAndDeleted(t *testing.T) {
 			c.assertTrue(len(holder.disk.copies) == 0, "the holder has %d copies, expected 0", len(holder.disk.copies))
 		})
 	}
-}
-
-func TestKnownIssueRestoredLeaderOfAnEarlierReleaseWipesAForeignCopy(t *testing.T) {
-	t.Parallel()
-	var violation error
-	runScript(t, restoreShape, func(c *cluster) {
-		backups, stored := c.storeAfterBackup()
-		c.restoreBesideRunningPeers(backups, func() {
-			for range 20 {
-				c.proposeEntry(c.getLeader())
-			}
-			for _, backup := range backups {
-				answerChecksFromLedger(backup.host)
-			}
-		})
-		violation = cmp.Or(violation, catchViolation("has no copy", func() { c.assertCopiesExist(stored) }))
-	})
-	testassert.ExpectKnownIssue(t, violation)
-}
-
-// answerChecksFromLedger makes h ignore the origins of each CheckCopies, as an earlier release does.
-func answerChecksFromLedger(h *host) {
-	reactor.Intercept(h.process.Reactor, func(request reactor.Request, message *protocol.GroupRequest, next func(reactor.Request, *protocol.GroupRequest)) {
-		check, isCheck := message.Body.Message.(*protocol.CheckCopies)
-		if state := h.node.Witness.GetLedger(0); isCheck && state != nil {
-			request.Reply(&protocol.GroupResponse{Route: state.GetRoute(), Applied: state.GetApplied(), Body: protocol.Operation{Message: state.CheckCopies(check.Copies)}})
-		} else {
-			next(request, message)
-		}
-	})
 }
 
 func TestDeleteOfVersionZeroIsRefusedBesideAKeptLostStore(t *testing.T) {

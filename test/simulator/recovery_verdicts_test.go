@@ -251,7 +251,7 @@ func TestReportShowsAGroupThatOpenedByItselfDuringTheRun(t *testing.T) {
 	})
 }
 
-func TestCommandOfAnEarlierReleaseStartsNoGeneration(t *testing.T) {
+func TestCommandWithoutConsentStartsNoGeneration(t *testing.T) {
 	t.Parallel()
 	runScript(t, getRecoveryShape(), func(c *cluster) {
 		c.RunFor(5 * time.Second)

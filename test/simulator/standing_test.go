@@ -93,7 +93,6 @@ func TestPeersAreConnectedOnceTheLostMajorityIsRevoked(t *testing.T) {
 	})
 }
 
-// A client of an earlier release relies on this mark alone.
 func TestWitnessMarksItsAnswersOnceItsLeaseHasExpired(t *testing.T) {
 	t.Parallel()
 	runScript(t, leaseShape, func(c *cluster) {

@@ -196,7 +196,7 @@ func newOrderEffects(settings Settings) orderEffects {
 
 func (e *orderEffects) applyToPeer(order *protocol.Order, rank orderRank, id protocol.PeerID) {
 	switch {
-	case order.Kind == protocol.OrderDrain && !e.revoked.isRemoved(id):
+	case order.Kind == protocol.OrderDrain && order.Format == protocol.FormatBase && !e.revoked.isRemoved(id):
 		e.draining[id] = true
 	case order.RemovesRecords && order.Kind == protocol.OrderRevoke:
 		delete(e.draining, id) // There may be millions.

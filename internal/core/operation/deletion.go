@@ -164,17 +164,12 @@ func (r *deletionRun) handleOutcome(outcome *protocol.Outcome) {
 		r.endRun(nil)
 		return
 	}
-	if r.discardCommand(outcome); !r.ownsCommand || r.isKeyed() && (outcome.IsRepeated || r.contradictsRecord(code)) {
+	r.discardCommand(outcome)
+	if !r.ownsCommand || r.isKeyed() && outcome.IsRepeated {
 		r.readRecord()
 	} else {
 		r.endRun(newWriteError(code, r.Precondition))
 	}
-}
-
-// contradictsRecord reports whether readVersion does not explain a failure. A leader of an earlier release marks no outcome as repeated.
-func (r *deletionRun) contradictsRecord(code protocol.Code) bool {
-	isPreconditionMet := r.Precondition.Condition == protocol.ConditionNone || r.Precondition.Version == r.readVersion
-	return r.readVersion != 0 && (code == protocol.CodeNotFound || code == protocol.CodePreconditionFailed && isPreconditionMet)
 }
 
 // callGroup discards the reply if the run has been cancelled.

@@ -63,9 +63,6 @@ var accessRules = map[string]accessRule{
 	"SnapshotChunk":    {roles: peerRole, path: controlPath},
 	"ProbeMembership":  {roles: peerRole, path: controlPath},
 
-	"MeasureMajorityDelay": {roles: peerRole, path: controlPath},
-	"ProbeDelay":           {roles: peerRole, path: controlPath},
-
 	"CreateReplica":     {roles: peerRole, path: controlPath},
 	"DialBack":          {roles: allRoles, path: controlPath, standings: protocol.StandingExpired},
 	"Introduce":         {roles: peerRole, path: dataPath},
@@ -112,7 +109,7 @@ var accessRules = map[string]accessRule{
 	"RecordProgress":   {roles: administratorRole, path: groupPath},
 	"FinishRecovery":   {roles: administratorRole, path: groupPath},
 
-	"MajorityDelay": {}, "ProbeArrival": {}, "ProbeResult": {}, "DialBackResult": {}, "RelayLegDemand": {}, "Introduction": {},
+	"ProbeResult": {}, "DialBackResult": {}, "RelayLegDemand": {}, "Introduction": {},
 	"SalvageReport":    {roles: peerRole, path: controlPath, standings: protocol.StandingRevoked},
 	"GetSalvageReport": {roles: administratorRole, path: controlPath},
 
