@@ -6,10 +6,12 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"custody/client"
 	"custody/internal/access/profile"
 	"custody/internal/access/sealing"
 	"custody/internal/bench/testbed"
@@ -28,6 +30,7 @@ const (
 	fixturePassphrase  = "the passphrase of the fixture"
 	keyBackupName      = "keys.backup"
 	invitationName     = "peer.invitation"
+	describedName      = "bucket/described"
 	deletedName        = "bucket/deleted"
 )
 
@@ -141,8 +144,10 @@ func moveToNewHosts(t *testing.T, layout admin.Layout, hosts *testbed.Archive) (
 	return peers
 }
 
+type commandRunner func(profilePath string, arguments ...string) testcluster.Output
+
 // startArchiveFixture starts every peer of the archive in the file at path.
-func startArchiveFixture(t *testing.T, path string) (layout admin.Layout, runCommand func(profilePath string, arguments ...string) testcluster.Output) {
+func startArchiveFixture(t *testing.T, path string) (layout admin.Layout, runCommand commandRunner) {
 	layout = extractArchiveFixture(t, path)
 	testcluster.ReservePeers(t, len(listDataDirectories(layout)))
 	// This archive supplies addresses and a launcher. Its own bootstrap members never start.
@@ -162,10 +167,62 @@ func startArchiveFixture(t *testing.T, path string) (layout admin.Layout, runCom
 	}
 }
 
-// scripts/write-recovery-fixture.sh wrote each fixture with the executable of its commit.
+// releaseCommits have fixtures, which scripts/write-archive-fixture.sh wrote with the executable of each.
+var releaseCommits = []string{"ebe09b5", "84893f1", "71a83a0", "c229af4"}
+
+func TestArchiveOfEachReleaseOpensWholeAndRisesToTheNewestFormat(t *testing.T) {
+	t.Parallel()
+	for _, commit := range releaseCommits {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			layout, runCommand := startArchiveFixture(t, "testdata/archive_"+commit+".zip")
+			profilePath := layout.GetAdminProfilePath()
+			reader, err := client.Open(t.Context(), layout.GetClientProfilePath(), client.Options{})
+			testassert.RequireNoError(t, err)
+			defer reader.Close()
+			expectWholeArchive := func() {
+				expectFixtureDocuments(t, profilePath, runCommand, 9)
+				described, err := reader.Stat(t.Context(), describedName)
+				if err != nil || described.ContentType != "text/plain" || !maps.Equal(described.Metadata, map[string]string{"source": "fixture"}) {
+					t.Errorf("%s has the attributes %+v and the error %v, expected text/plain and source=fixture", describedName, described, err)
+				}
+			}
+			expectWholeArchive()
+			getHandoffCount := func() uint64 {
+				return testcluster.ParseJSON[admin.Status](runCommand(profilePath, "status", "--json").ExpectExitCode(0)).HandoffCount
+			}
+			expectedCount := getHandoffCount() + 20
+			runCommand(profilePath, "settings", "set", "rotation=on").ExpectExitCode(0)
+			testcluster.WaitUntil(t, "the documents rotate", func(context.Context) error {
+				if count := getHandoffCount(); count < expectedCount {
+					return fmt.Errorf("there were %d handoffs, expected %d", count, expectedCount)
+				}
+				return nil
+			})
+			runCommand(profilePath, "settings", "set", "rotation=paused").ExpectExitCode(0)
+			expectWholeArchive()
+		})
+	}
+}
+
+// expectFixtureDocuments checks the documents that scripts/write-archive-fixture.sh stores, overwrites and deletes in every fixture.
+func expectFixtureDocuments(t *testing.T, profilePath string, runCommand commandRunner, recordCount int64) {
+	t.Helper()
+	for index := range 8 {
+		name := fmt.Sprintf("bucket/%d", index)
+		if actual := runCommand(profilePath, "get", name, "-").ExpectExitCode(0).Stdout; actual != name {
+			t.Errorf("%s is %q, expected its name", name, actual)
+		}
+	}
+	runCommand(profilePath, "stat", deletedName).ExpectExitCode(3)
+	if report := testcluster.ParseJSON[admin.AuditReport](runCommand(profilePath, "audit", "--json").ExpectExitCode(0)); report.CheckedCount != recordCount {
+		t.Errorf("the archive has %d records, expected %d", report.CheckedCount, recordCount)
+	}
+}
+
 func TestArchivesOpenInTheMiddleOfARecovery(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"ebe09b5", "84893f1", "71a83a0"} {
+	for _, commit := range releaseCommits {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			layout, runCommand := startArchiveFixture(t, "testdata/recovering_"+commit+".zip")
@@ -176,17 +233,9 @@ func TestArchivesOpenInTheMiddleOfARecovery(t *testing.T) {
 				}
 				return nil
 			})
-			for index := range 8 {
-				name := fmt.Sprintf("bucket/%d", index)
-				if actual := runCommand(profilePath, "get", name, "-").ExpectExitCode(0).Stdout; actual != name {
-					t.Errorf("%s is %q, expected its name", name, actual)
-				}
-			}
-			runCommand(profilePath, "stat", deletedName).ExpectExitCode(3)
-			report := testcluster.ParseJSON[admin.AuditReport](runCommand(profilePath, "audit", "--json").ExpectExitCode(0))
-			group := testcluster.ParseJSON[admin.Group](runCommand(profilePath, "groups", "--json").ExpectExitCode(0))
-			if report.CheckedCount != 8 || group.Generation != 1 {
-				t.Errorf("generation %d has %d records, expected generation 1 with 8", group.Generation, report.CheckedCount)
+			expectFixtureDocuments(t, profilePath, runCommand, 8)
+			if group := testcluster.ParseJSON[admin.Group](runCommand(profilePath, "groups", "--json").ExpectExitCode(0)); group.Generation != 1 {
+				t.Errorf("the group has generation %d, expected 1", group.Generation)
 			}
 		})
 	}
