@@ -9,10 +9,14 @@ import (
 )
 
 const (
-	// The sweep of one peer draws sweepBurstCount candidates at once, and then one in each sweepInterval.
+	// At most dialSlotCount offers, divided by the reactor's slowdown, wait for a new connection at a time. That is one for
+	// each handoff that may run, so a search widens only while others leave it room, and cannot multiply the handshakes of an overload.
+	dialSlotCount = 16
+	// The sweep of one peer draws sweepBurstCount candidates at once, which covers a small archive, and then one
+	// in each sweepInterval, whose handshakes cost a few percent of a core.
 	sweepBurstCount = 256
 	sweepInterval   = 50 * time.Millisecond
-	// A sweep that no search has continued for sweepLifetime starts again.
+	// A sweep that no search has continued for sweepLifetime starts again, because loads have changed since.
 	sweepLifetime = time.Minute
 )
 
@@ -22,6 +26,7 @@ const (
 // candidates therefore continue one sweep over all eligible peers, without regard to preferences.
 type History struct {
 	pendingCounts map[protocol.PeerID]int // Of the offers that await an answer.
+	dials         *reactor.CallQueue      // Nil before the first dial.
 
 	swept       map[protocol.PeerID]bool
 	sweptAt     reactor.Instant
@@ -34,6 +39,15 @@ func NewHistory() *History {
 	return &History{pendingCounts: map[protocol.PeerID]int{}, sweepBudget: tokenbucket.Bucket{Capacity: sweepBurstCount, RefillInterval: sweepInterval}}
 }
 
+// enqueueDial runs send once a dial slot is free. send must call releaseSlot when its offer has ended.
+// An unanswered offer releases its slot after the hedge delay, so that absent peers do not hold up the searches of a split.
+func (h *History) enqueueDial(r *reactor.Reactor, send func(releaseSlot func())) {
+	if h.dials == nil {
+		h.dials = r.NewCallQueue(dialSlotCount, offerHedgeDelay)
+	}
+	h.dials.EnqueueCall(reactor.PriorityHigh, send)
+}
+
 // ForgetReceiver makes the sweep go on beyond a receiver whose stream has failed.
 func (h *History) ForgetReceiver(peer protocol.PeerID) {
 	if h.sweepResult == peer {
@@ -42,19 +56,21 @@ func (h *History) ForgetReceiver(peer protocol.PeerID) {
 }
 
 // recordOffer counts an offer to peer as pending until the returned function is called.
-func (h *History) recordOffer(peer protocol.PeerID) (recordAnswer func()) {
+func (h *History) recordOffer(peer protocol.PeerID) (endOffer func()) {
 	h.pendingCounts[peer]++
 	return func() {
-		if h.pendingCounts[peer]--; h.pendingCounts[peer] == 0 {
+		h.pendingCounts[peer]--
+		if h.pendingCounts[peer] == 0 {
 			delete(h.pendingCounts, peer)
 		}
 	}
 }
 
 // continueSweep returns the next candidates that isNew accepts, or none if the budget is used up or the sweep has ended.
-func (h *History) continueSweep(now reactor.Instant, drawCandidates DrawFunc, isNew func(protocol.PeerID) bool) []protocol.PeerID {
+func (h *History) continueSweep(pool Pool, isNew func(protocol.PeerID) bool) []Candidate {
+	now := pool.Reactor.GetNow()
 	if h.sweepResult != 0 && isNew(h.sweepResult) {
-		if candidates := drawCandidates(1, func(id protocol.PeerID) bool { return id == h.sweepResult }); len(candidates) > 0 {
+		if candidates := pool.drawPeers(1, func(id protocol.PeerID) bool { return id == h.sweepResult }); len(candidates) > 0 {
 			return candidates
 		}
 	}
@@ -64,11 +80,12 @@ func (h *History) continueSweep(now reactor.Instant, drawCandidates DrawFunc, is
 	if h.swept == nil || now-h.sweptAt > sweepLifetime {
 		h.swept = map[protocol.PeerID]bool{}
 	}
-	candidates := drawCandidates(sampleSize, func(id protocol.PeerID) bool { return isNew(id) && !h.swept[id] })
-	for _, id := range candidates {
-		h.swept[id] = true
+	candidates := pool.drawPeers(sampleSize, func(id protocol.PeerID) bool { return isNew(id) && !h.swept[id] })
+	for _, candidate := range candidates {
+		h.swept[candidate.ID] = true
 	}
-	if h.sweptAt = now; len(candidates) == 0 {
+	h.sweptAt = now
+	if len(candidates) == 0 {
 		h.swept = nil
 	}
 	h.sweepBudget.ChargeTokens(now, len(candidates))

@@ -1,4 +1,12 @@
 // Package placement chooses peers at random from the directory, as receivers or as witnesses.
+//
+//	pool.go         draws the candidates for a transfer
+//	candidates.go   ranks them; a new preference is one line of its table
+//	progress.go     decides when a search has asked enough, and the limit of each offer
+//	search.go       sends the offers
+//	history.go      holds what the searches of one peer share: dial slots, and a sweep over all peers
+//	capacity.go     compares the loads of peers with different uplinks
+//	load_sample.go  estimates the archive's load from recent answers
 package placement
 
 import (
@@ -11,7 +19,8 @@ import (
 	"custody/internal/protocol"
 )
 
-// sampleSize is the number of candidates that preferences choose among.
+// sampleSize is the number of peers that preferences choose among. Even if half of all peers are
+// suspect or in the sender's failure domain, a sample lacks a better one only once in 65,536 draws.
 const sampleSize = 16
 
 // ChoosePeers returns up to count eligible peers that are not witnesses of route and that

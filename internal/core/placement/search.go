@@ -9,44 +9,31 @@ import (
 	"custody/internal/protocol"
 )
 
+// The delays are for the reactor's nominal latency, and grow with its slowdown.
 const (
-	// CandidateCount is the number of candidates with which a Search should start.
-	CandidateCount = 12
-	// offerHedgeDelay is the wait for an answer before the offer also goes to further candidates.
+	// offerHedgeDelay covers a dial and an answer. After it the offer also goes to further candidates.
 	offerHedgeDelay = 700 * time.Millisecond
-	// searchTimeout is the wait for unresponsive candidates, from the start of the search. A late offer gets minOfferTimeout.
+	// searchTimeout is the wait for unresponsive candidates, from the start of the search, and covers two retransmissions of a SYN.
+	// An offer that starts late gets minOfferTimeout, which covers one.
 	searchTimeout   = 5 * time.Second
 	minOfferTimeout = 2 * time.Second
-	// The first limitedOfferCount offers carry the ShareLimit, and more while all peers are full.
-	// Later ones go first to the least loaded peer that declined.
-	limitedOfferCount = 8
-	// On full links each offer is slow, and long searches would leave the uplink idle. After limitedDuration, nearly any peer will do.
-	limitedDuration = time.Second
-	// After the first acceptance a search waits for its other choices as long again, and at least minComparisonDelay.
+	// After the first acceptance a search waits for its other choices as long again, and at least for a distant peer's round trip.
 	minComparisonDelay = 250 * time.Millisecond
-	// While no candidate has room, or the size of a transfer would make each late by more than toleratedLateness, a search
-	// goes on to maxExtendedOfferCount peers, extendedConcurrency at a time.
-	toleratedLateness     = 5 * time.Second
+	// A search that needs more than its first candidates ends after maxExtendedOfferCount offers, which bounds its handshakes.
+	// It then expects refusals, so it keeps extendedConcurrency offers in flight.
 	maxExtendedOfferCount = 96
 	extendedConcurrency   = 4
 )
 
-// DrawFunc returns up to count eligible candidates that isAllowed accepts, in order of preference.
-type DrawFunc func(count int, isAllowed func(protocol.PeerID) bool) []protocol.PeerID
-
 // Search describes how to find the receiver of one transfer.
 type Search struct {
+	Pool
 	Offer      protocol.Offer
-	Candidates []protocol.PeerID // In order of preference.
-	// DrawCandidates returns further candidates.
-	DrawCandidates DrawFunc
-	// History is shared with the peer's other searches.
-	History *History
+	Scale      Scale
+	Candidates []Candidate // The result of DrawCandidates.
+	History    *History    // Shared with the peer's other searches.
 	// ChoiceCount is the number of acceptances among which the lowest reported load wins. It must be positive.
 	ChoiceCount int
-	Scale       Scale
-	// IsSlow, if not nil, selects candidates that are asked only after those that declined, as suspect ones are.
-	IsSlow func(protocol.PeerID) bool
 	// Sample, if not nil, records the answers.
 	Sample *LoadSample
 	// TimeLimit, if not zero, ends the search although offers are pending.
@@ -61,27 +48,27 @@ type Receiver struct {
 	LacksSpace bool
 }
 
-// runningSearch is the state of FindReceiver. Its Candidates are those that have yet to get an offer.
+// runningSearch is the state of FindReceiver. Its Candidates may still get an offer, and RankCandidates decides which does.
 type runningSearch struct {
 	Search
-	reactor    *reactor.Reactor
-	timer      *reactor.Timer
-	limitTimer *reactor.Timer
-	startedAt  reactor.Instant
-	done       func(Receiver) // Nil once the search has ended.
+	hedgeTimer, limitTimer *reactor.Timer
+	startedAt              reactor.Instant
+	done                   func(Receiver) // Nil once the search has ended.
 
-	pendingCount, acceptedCount int
-	preferredCount              int // Of the pending offers, those to peers that are neither suspect nor slow.
-	asked                       []protocol.PeerID
-	isSweeping, lacksSpace      bool
-	best                        Receiver
-	declined                    []Receiver // In ascending order of load.
+	asked         []protocol.PeerID
+	pending       []Candidate // Those whose offer awaits a dial slot or an answer.
+	waitingCount  int         // Of pending, those that await a dial slot.
+	acceptedCount int
+	isSweeping    bool
+	result        Receiver
 }
 
 // FindReceiver offers a transfer to the candidates, and later passes the result to done.
-func FindReceiver(r *reactor.Reactor, search Search, done func(Receiver)) {
-	s := &runningSearch{Search: search, reactor: r, startedAt: r.GetNow(), done: done}
-	s.timer, s.limitTimer = r.RunAfter(0, s.widenSearch), r.NewTimer(s.finishSearch)
+func FindReceiver(search Search, done func(Receiver)) {
+	r := search.Reactor
+	s := &runningSearch{Search: search, startedAt: r.GetNow(), done: done}
+	s.Candidates = slices.Clone(search.Candidates)
+	s.hedgeTimer, s.limitTimer = r.RunAfter(0, s.widenSearch), r.NewTimer(s.finishSearch)
 	if search.TimeLimit != 0 {
 		s.limitTimer.Reset(search.TimeLimit)
 	}
@@ -91,140 +78,99 @@ func FindReceiver(r *reactor.Reactor, search Search, done func(Receiver)) {
 func (s *runningSearch) widenSearch() {
 	if s.acceptedCount > 0 {
 		s.finishSearch()
-		return
+	} else if s.waitingCount == 0 {
+		for range s.Reactor.ScaleConcurrency(max(len(s.pending), s.ChoiceCount)) {
+			s.startNextOffer()
+		}
 	}
-	for range s.reactor.ScaleConcurrency(max(s.pendingCount, s.ChoiceCount)) {
-		s.sendNextOffer()
+}
+
+func (s *runningSearch) getProgress() Progress {
+	elapsed := s.Reactor.GetNow() - s.startedAt
+	return Progress{
+		Scale: s.Scale, OfferCount: len(s.asked), IsHurried: elapsed > cmp.Or(s.TimeLimit/2, limitedDuration),
+		MayExtend: elapsed < cmp.Or(s.TimeLimit/2, 2*searchTimeout) && len(s.asked) < maxExtendedOfferCount,
 	}
 }
 
-// needsFasterPeer reports whether the transfer is too large for the uplink of every peer that has answered, and time remains to find another.
-func (s *runningSearch) needsFasterPeer() bool {
-	return s.mayExtend() && len(s.declined) > 0 && s.Scale.getAddedLateness(s.declined[0].Load) > toleratedLateness.Seconds()
+// isNew accepts a peer that this search has not asked, unless it is suspect and has yet to answer another search. One search that waits for it is enough.
+func (s *runningSearch) isNew(id protocol.PeerID) bool {
+	return !slices.Contains(s.asked, id) && !s.isAwaited(id)
 }
 
-// mayExtend reports whether the search may ask more than its first candidates.
-func (s *runningSearch) mayExtend() bool {
-	return s.reactor.GetNow()-s.startedAt < cmp.Or(s.TimeLimit/2, 2*searchTimeout) && len(s.asked) < maxExtendedOfferCount
-}
-
-func (s *runningSearch) isSlow(id protocol.PeerID) bool { return s.IsSlow != nil && s.IsSlow(id) }
-
-// isDeferred reports whether a handoff's offer to id must wait for pending ones, because a receiver that fails may answer first.
-func (s *runningSearch) isDeferred(id protocol.PeerID) bool {
-	return s.preferredCount > 0 && s.Offer.Purpose != protocol.PurposeStore && s.isSlow(id)
-}
-
-func (s *runningSearch) isNew(id protocol.PeerID) bool { return !slices.Contains(s.asked, id) }
-
-// isAwaited reports whether a suspect peer has yet to answer another offer. One search that waits for it is enough.
 func (s *runningSearch) isAwaited(id protocol.PeerID) bool {
-	return s.History.pendingCounts[id] > 0 && s.reactor.IsSuspect(id)
+	return s.History.pendingCounts[id] > 0 && s.Reactor.IsSuspect(id)
 }
 
-// isLimitLifted reports whether the least loaded peer that declined is a better choice than the next candidate.
-func (s *runningSearch) isLimitLifted() bool {
+// updateCandidates renews the facts of the candidates, draws more if none is good enough, and ranks them.
+// It reports whether the best one is good enough to get its offer without waiting for the pending answers.
+func (s *runningSearch) updateCandidates(progress Progress) (isGoodEnough bool) {
+	s.Candidates = slices.DeleteFunc(s.Candidates, func(c Candidate) bool { return !c.hasDeclined() && s.isAwaited(c.ID) })
+	for index, old := range s.Candidates {
+		s.Candidates[index], _ = s.describePeer(old.ID)
+		s.Candidates[index].busyCount, s.Candidates[index].load = old.busyCount, old.load
+	}
+	unasked, declined := splitCandidates(s.Candidates, s.Scale)
 	switch {
-	case len(s.Candidates) == 0:
-		return true
-	case s.needsFasterPeer():
-		return false
-	case len(s.declined) == 0:
-		return len(s.asked) >= limitedOfferCount
-	case s.reactor.IsSuspect(s.Candidates[0]) || s.isSlow(s.Candidates[0]):
-		return true
-	case len(s.declined) > 1 && s.reactor.GetNow()-s.startedAt > cmp.Or(s.TimeLimit/2, limitedDuration) &&
-		s.Scale.getLateness(s.declined[0].Load) < toleratedLateness.Seconds()/2:
-		return true
-	case s.Scale.getOverloadPenalty(s.declined[0].Load) > 0:
-		return len(s.asked) >= CandidateCount
-	default:
-		return len(s.asked) >= limitedOfferCount
+	case len(s.Candidates) == 0 && progress.MayExtend:
+		unasked, s.isSweeping = s.History.continueSweep(s.Pool, s.isNew), true
+	case len(unasked) == 0 && progress.needsFasterPeer(declined):
+		unasked = s.drawPeers(CandidateCount, s.isNew)
 	}
+	s.Candidates = RankCandidates(slices.Concat(unasked, declined), progress)
+	if len(s.Candidates) == 0 || len(s.pending) == 0 {
+		return len(s.Candidates) > 0
+	}
+	// A receiver whose streams fail may well answer first. A store has a time limit, and cannot wait for a better one.
+	isPremature := s.Candidates[0].isDemoted() && s.Offer.Purpose != protocol.PurposeStore &&
+		slices.ContainsFunc(s.pending, func(c Candidate) bool { return !c.isLastResort() })
+	return !isPremature && (len(unasked) > 0 || !progress.needsFasterPeer(declined))
 }
 
-// takeCandidate returns the next peer to ask, or zero, and its offer.
-func (s *runningSearch) takeCandidate() (candidate protocol.PeerID, offer protocol.Offer) {
-	offer = s.Offer
-	s.Candidates = slices.DeleteFunc(slices.Clone(s.Candidates), s.isAwaited)
-	if len(s.Candidates) == 0 && len(s.declined) == 0 && s.mayExtend() {
-		isAllowed := func(id protocol.PeerID) bool { return s.isNew(id) && !s.isAwaited(id) }
-		s.Candidates, s.isSweeping = s.History.continueSweep(s.reactor.GetNow(), s.DrawCandidates, isAllowed), true
-	}
-	if len(s.Candidates) == 0 && s.needsFasterPeer() {
-		s.Candidates = s.DrawCandidates(CandidateCount, s.isNew)
-		if len(s.Candidates) == 0 && s.pendingCount > 0 {
-			return 0, offer
-		}
-	}
-	isLimitLifted := s.isLimitLifted()
-	if isLimitLifted {
-		offer.ShareLimit = protocol.ShareLimit{}
-	}
-	if isLimitLifted && len(s.declined) > 0 {
-		if s.isDeferred(s.declined[0].ID) {
-			return 0, offer
-		}
-		// Concurrent searches choose the same peer, which must decline again once they have raised its load.
-		if utilization := s.Scale.getUtilization(s.declined[0].Load); utilization < 1 {
-			offer.ShareLimit.UploadDuration = time.Duration(min(utilization+loadTolerance/2, 1) * float64(s.Scale.GetUploadBudget()))
-		} else if load := s.declined[0].Load; load.Uplink > 0 && len(s.declined) > 1 {
-			// A peer that is behind declines any UploadDuration.
-			offer.ShareLimit.ByteCount = max(load.ByteCount+s.Scale.TransferSize+load.Uplink, int64(float64(load.Uplink)*s.Scale.GetUploadBudget().Seconds()))
-		}
-		candidate, s.declined = s.declined[0].ID, s.declined[1:]
-	} else if len(s.Candidates) > 0 && !s.isDeferred(s.Candidates[0]) {
-		candidate, s.Candidates = s.Candidates[0], s.Candidates[1:]
-	}
-	return candidate, offer
-}
-
-func (s *runningSearch) sendNextOffer() {
-	candidate, offer := s.takeCandidate()
-	if candidate == 0 {
-		if s.pendingCount == 0 {
+func (s *runningSearch) startNextOffer() {
+	progress := s.getProgress()
+	if !s.updateCandidates(progress) {
+		if len(s.pending) == 0 {
 			s.finishSearch()
 		}
 		return
 	}
-	s.asked = append(s.asked, candidate)
-	s.pendingCount++
-	isPreferred := !s.isSlow(candidate) && !s.reactor.IsSuspect(candidate)
-	if isPreferred {
-		s.preferredCount++
+	candidate, offer := s.Candidates[0], s.Offer
+	offer.ShareLimit = progress.chooseShareLimit(s.Candidates, offer.ShareLimit)
+	s.Candidates, s.asked, s.pending = s.Candidates[1:], append(s.asked, candidate.ID), append(s.pending, candidate)
+	// A store's client waits, and the leader's window already bounds the searches.
+	if offer.Purpose == protocol.PurposeStore || candidate.hasDeclined() || s.Reactor.IsConnected(candidate.ID) {
+		s.sendOffer(candidate, &offer, func() {})
+		return
 	}
-	s.timer.Reset(s.reactor.ScaleTimeout(offerHedgeDelay))
-	timeout := max(s.startedAt+s.reactor.ScaleTimeout(searchTimeout)-s.reactor.GetNow(), s.reactor.ScaleTimeout(minOfferTimeout))
-	recordAnswer := s.History.recordOffer(candidate)
-	reactor.Call(s.reactor, candidate, &offer, timeout, func(report *protocol.LoadReport, err error) {
-		recordAnswer()
-		if s.pendingCount--; isPreferred {
-			s.preferredCount--
-		}
+	s.waitingCount++
+	s.History.enqueueDial(s.Reactor, func(releaseSlot func()) {
+		s.waitingCount--
+		s.sendOffer(candidate, &offer, releaseSlot)
+	})
+}
+
+func (s *runningSearch) sendOffer(candidate Candidate, offer *protocol.Offer, releaseSlot func()) {
+	r := s.Reactor
+	if s.done == nil {
+		releaseSlot()
+		return
+	}
+	if s.acceptedCount == 0 {
+		s.hedgeTimer.Reset(r.ScaleTimeout(offerHedgeDelay))
+	}
+	timeout := max(s.startedAt+r.ScaleTimeout(searchTimeout)-r.GetNow(), r.ScaleTimeout(minOfferTimeout))
+	endOffer := s.History.recordOffer(candidate.ID)
+	reactor.Call(r, candidate.ID, offer, timeout, func(report *protocol.LoadReport, err error) {
+		endOffer()
+		releaseSlot()
+		s.pending = slices.DeleteFunc(s.pending, func(c Candidate) bool { return c.ID == candidate.ID })
 		switch {
-		case s.done == nil:
-			if err == nil && !report.IsDeclined && offer.Purpose != protocol.PurposeStore {
-				WithdrawOffer(s.reactor, candidate, offer.Group, offer.ByteCount)
-			}
-			return
-		case err == nil && report.IsFull:
-			s.lacksSpace = true
-			if s.Sample != nil {
-				s.Sample.addReport(sampledPeer{Receiver{ID: candidate, Load: *report}, offer.Group})
-			}
-		case err == nil:
-			s.recordAnswer(Receiver{ID: candidate, Load: *report})
-		case protocol.GetCode(err) == protocol.CodeOverloaded && offer.ShareLimit.ByteCount != 0:
-			// A busy candidate is asked again once the limit is lifted.
-			s.Candidates = append(s.Candidates, candidate)
-		}
-		if s.acceptedCount == 0 {
-			s.sendNextOffer()
-			if len(s.asked) > CandidateCount && s.pendingCount < extendedConcurrency && len(s.Candidates) > 0 && (s.isSweeping || s.needsFasterPeer()) {
-				s.sendNextOffer()
-			}
-		} else if s.acceptedCount == s.ChoiceCount || s.pendingCount == 0 {
-			s.finishSearch()
+		case s.done != nil:
+			s.recordAnswer(candidate, offer, report, err)
+			s.continueSearch()
+		case err == nil && !report.IsDeclined && offer.Purpose != protocol.PurposeStore:
+			WithdrawOffer(r, candidate.ID, offer.Group, offer.ByteCount)
 		}
 	})
 }
@@ -234,30 +180,52 @@ func WithdrawOffer(r *reactor.Reactor, receiver protocol.PeerID, id protocol.Gro
 	r.Notify(receiver, &protocol.Offer{Group: id, ByteCount: byteCount, IsWithdrawn: true})
 }
 
-func (s *runningSearch) recordAnswer(answer Receiver) {
-	if s.Sample != nil {
-		s.Sample.addReport(sampledPeer{answer, s.Offer.Group})
+func (s *runningSearch) recordAnswer(candidate Candidate, offer *protocol.Offer, report *protocol.LoadReport, err error) {
+	if err == nil && s.Sample != nil {
+		s.Sample.addReport(sampledPeer{candidate.ID, *report, offer.Group})
 	}
-	if answer.Load.IsDeclined {
-		s.declined = append(s.declined, answer)
-		slices.SortStableFunc(s.declined, func(left, right Receiver) int { return s.Scale.compareLoads(left.Load, right.Load) })
+	switch code := protocol.GetCode(err); {
+	case code == protocol.CodeOverloaded && offer.ShareLimit.ByteCount != 0:
+		// A slot is soon free again. Offers without the limit end these repetitions.
+		candidate.busyCount, candidate.load = candidate.busyCount+1, nil
+		s.Candidates = append(s.Candidates, candidate)
+	case code == protocol.CodeIneligible && s.Table.GetSupportedFormat(candidate.ID) == protocol.FormatBase, err == nil && report.IsFull:
+		// A peer of the base format reports IsFull only for some offers, and refuses the others for any cause with this code.
+		s.result.LacksSpace = s.acceptedCount == 0
+	case err != nil:
+	case report.IsDeclined:
+		candidate.load = report
+		s.Candidates = append(s.Candidates, candidate)
+	default:
+		s.acceptedCount++
+		if s.acceptedCount == 1 || s.Scale.compareLoads(*report, s.result.Load) < 0 {
+			s.result = Receiver{ID: candidate.ID, Load: *report}
+		}
+		if s.isSweeping {
+			s.History.sweepResult = candidate.ID
+		}
+		s.hedgeTimer.RunWithin(max(s.Reactor.GetNow()-s.startedAt, minComparisonDelay))
+	}
+}
+
+func (s *runningSearch) continueSearch() {
+	if s.acceptedCount > 0 {
+		if s.acceptedCount == s.ChoiceCount || len(s.pending) == 0 {
+			s.finishSearch()
+		}
 		return
 	}
-	if s.acceptedCount++; s.acceptedCount == 1 || s.Scale.compareLoads(answer.Load, s.best.Load) < 0 {
-		s.best = answer
+	s.startNextOffer()
+	if len(s.asked) > CandidateCount && len(s.pending) < extendedConcurrency && len(s.Candidates) > 0 && !s.Candidates[0].hasDeclined() {
+		s.startNextOffer()
 	}
-	if s.isSweeping {
-		s.History.sweepResult = answer.ID
-	}
-	s.timer.RunWithin(max(s.reactor.GetNow()-s.startedAt, minComparisonDelay))
 }
 
 func (s *runningSearch) finishSearch() {
 	if done := s.done; done != nil {
 		s.done = nil
-		s.timer.Stop()
+		s.hedgeTimer.Stop()
 		s.limitTimer.Stop()
-		s.best.LacksSpace = s.best.ID == 0 && s.lacksSpace
-		done(s.best)
+		done(s.result)
 	}
 }

@@ -76,13 +76,15 @@ func (p *placer) prepareStore(caller protocol.Caller, request *protocol.PrepareS
 
 // findReceiver passes the first holder for a store to done, or zero if no peer is eligible.
 func (p *placer) findReceiver(request *protocol.PrepareStore, budget searchBudget, done func(protocol.PeerID)) {
-	search, collector := p.planSearch(request)
+	search := p.planSearch(request)
 	search.TimeLimit, search.History = budget.deadline-p.reactor.GetNow(), p.history
 	if len(search.Candidates) == 0 {
 		done(0)
 		return
 	}
-	if collector != 0 {
+	var collector protocol.PeerID
+	if search.Candidates[0].IsCollector {
+		collector = search.Collector
 		// Concurrent stores must not all claim the same room.
 		p.recordBatch(collector, len(request.Items))
 		if p.reactor.GetNow() < p.collector.trustedUntil {
@@ -99,10 +101,10 @@ func (p *placer) findReceiver(request *protocol.PrepareStore, budget searchBudge
 		}
 		done(receiver)
 	}
-	placement.FindReceiver(p.reactor, search, func(receiver placement.Receiver) {
+	placement.FindReceiver(search, func(receiver placement.Receiver) {
 		if receiver.ID == 0 {
 			// The entry also resolves the earlier attempts of the request, and the stream tells the client why a peer refuses.
-			done(search.Candidates[0])
+			done(search.Candidates[0].ID)
 			return
 		}
 		if search.ChoiceCount == 1 {
@@ -126,8 +128,7 @@ func (p *placer) findReceiver(request *protocol.PrepareStore, budget searchBudge
 	})
 }
 
-// planSearch also returns the collector if it is the first candidate, and otherwise zero.
-func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Search, collector protocol.PeerID) {
+func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Search) {
 	search.Offer = protocol.Offer{Group: p.group, Purpose: protocol.PurposeStore, ObjectCount: len(request.Items)}
 	var holders []protocol.PeerID
 	for index := range request.Items {
@@ -137,52 +138,29 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 			holders = append(holders, record.GetHolder())
 		}
 	}
-	getPenalty := func(peer protocol.PeerID) int {
-		// A receiver that failed earlier is retried before one that failed later.
-		if index := slices.Index(request.Avoid, peer); index >= 0 {
-			return 2 + index
-		}
-		if slices.Contains(holders, peer) {
-			return 1
-		}
-		return 0
+	hints, isLarge := p.getHints(), search.Offer.ByteCount >= largeStoreSize
+	search.Pool = placement.Pool{
+		Reactor: p.reactor, Table: p.table, Route: p.leader.GetRoute(),
+		Describe: func(record protocol.PeerRecord) (placement.Candidate, bool) {
+			isHolder := slices.Contains(holders, record.ID)
+			return placement.Candidate{
+				FailureRank: 1 + slices.Index(request.Avoid, record.ID), IsPreviousHolder: isHolder, IsOnlyHolder: isHolder && len(holders) == 1,
+				NeedsRelay: isLarge && len(request.Items) > 1 && record.Reachability.IsOutboundOnly,
+			}, true
+		},
 	}
-	hints, route, isLarge := p.getHints(), p.leader.GetRoute(), search.Offer.ByteCount >= largeStoreSize
 	search.Scale = placement.Scale{Epoch: p.table.GetSettings().Epoch, FairByteCount: hints.FairByteCount, TransferSize: search.Offer.ByteCount}
-	search.Offer.ShareLimit.UploadDuration, search.Offer.FairByteCount = search.Scale.GetUploadBudget(), hints.FairByteCount
+	search.Offer.ShareLimit.UploadDuration = search.Scale.GetUploadBudget()
 	if isLarge {
 		search.Offer.ShareLimit.UploadDuration /= 2
-	} else if len(request.Items) <= hints.CollectorRoom && getPenalty(hints.Collector) == 0 && !p.reactor.IsSuspect(hints.Collector) {
-		collector = hints.Collector
+	} else if len(request.Items) <= hints.CollectorRoom && !slices.Contains(holders, hints.Collector) {
+		search.Collector = hints.Collector
 	}
-	search.DrawCandidates = func(count int, isAllowed func(protocol.PeerID) bool) []protocol.PeerID {
-		return placement.ChoosePeers(p.reactor, p.table, route, count, isAllowed,
-			func(record protocol.PeerRecord) int {
-				// An import to outbound-only peers would fill the uplinks of their relays.
-				if isLarge && len(request.Items) > 1 && record.Reachability.IsOutboundOnly {
-					return 2*getPenalty(record.ID) + 1
-				}
-				return 2 * getPenalty(record.ID)
-			})
-	}
-	search.Candidates = search.DrawCandidates(placement.CandidateCount, func(peer protocol.PeerID) bool { return peer != collector })
-	if len(holders) == 1 {
-		// Even a suspect peer, or one that declined, gets an offer before the holder. Otherwise overwrites, which cancel handoffs, would keep an object in place.
-		slices.SortStableFunc(search.Candidates, func(left, right protocol.PeerID) int { return getPenalty(left) - getPenalty(right) })
-		search.IsSlow = func(peer protocol.PeerID) bool { return peer == holders[0] }
-	}
-	search.ChoiceCount = 1
-	if collector != 0 {
-		search.Candidates = slices.Insert(search.Candidates, 0, collector)
-		return search, collector
-	}
+	search.Candidates = search.DrawCandidates()
 	// Load decides only among the candidates that are preferred alike.
-	choiceLimit := min(1+max(len(request.Items), hints.BatchLimit)/objectsPerChoice, maxChoiceCount, len(search.Candidates))
-	for search.ChoiceCount < choiceLimit && getPenalty(search.Candidates[search.ChoiceCount]) == getPenalty(search.Candidates[0]) {
-		search.ChoiceCount++
-	}
+	search.ChoiceCount = min(1+max(len(request.Items), hints.BatchLimit)/objectsPerChoice, maxChoiceCount, placement.CountEqualCandidates(search.Candidates))
 	search.Offer.IsAssigned = isLarge && search.ChoiceCount == 1
-	return search, 0
+	return search
 }
 
 // checkStream replies with the placement hints, unless query describes a stream that the group has not prepared or has ended.
