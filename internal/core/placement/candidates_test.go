@@ -12,7 +12,7 @@ import (
 var testScale = Scale{Epoch: 100 * time.Second, FairByteCount: 10e6, TransferSize: 1e6}
 
 func newDeclined(id protocol.PeerID, byteCount int64) Candidate {
-	return Candidate{ID: id, load: &protocol.LoadReport{ByteCount: byteCount, Uplink: 100e3, IsDeclined: true}}
+	return Candidate{ID: id, load: &protocol.LoadReport{ByteCount: byteCount, Uplink: 100e3, Storage: 1e9, IsDeclined: true}}
 }
 
 func TestRankCandidates(t *testing.T) {
