@@ -12,11 +12,13 @@ import (
 	"custody/internal/access/profile"
 	"custody/internal/network/session"
 	"custody/internal/operator/admin"
+	"custody/internal/operator/roster"
 )
 
 // issuerFlags holds the flags of the commands that need the CA key.
 type issuerFlags struct {
-	authorityPath string
+	authorityPath    string
+	contactAddresses []string // Running peers that precede the contacts of the profile.
 }
 
 func (f *issuerFlags) addFlags(command *cobra.Command) {
@@ -53,6 +55,9 @@ func (f *issuerFlags) runWithIssuer(ctx context.Context, app *application, run f
 	}
 	connectContext, cancel := app.applyTimeout(ctx, admin.DefaultReplyTimeout)
 	defer cancel()
+	if err := issuer.AddContacts(connectContext, f.contactAddresses); err != nil {
+		return err
+	}
 	archive, err := admin.Open(connectContext, operator, admin.Options{Register: issuer.Register})
 	if ctx.Err() == nil && err != nil {
 		app.printNotice("The archive is not reachable, so the profile's contacts are used: %v", err)
@@ -90,4 +95,14 @@ func addLifetimeFlag(command *cobra.Command, lifetime *time.Duration) {
 		}
 		return nil
 	}
+}
+
+// normalizeAddresses validates the host:port values of a flag, and replaces each by its canonical form.
+func normalizeAddresses(flagName string, addresses []string) (err error) {
+	for index, address := range addresses {
+		if addresses[index], _, err = roster.ParseAddress(address); err != nil {
+			return newUsageError("%s: %w", flagName, err)
+		}
+	}
+	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"custody/internal/operator/admin"
-	"custody/internal/operator/roster"
 	"custody/internal/protocol"
 )
 
@@ -44,10 +43,8 @@ If the peers that the backup knows have left, name a running one with --contact.
 }
 
 func runKeysRestore(ctx context.Context, app *application, options *restoreOptions) (err error) {
-	for index, address := range options.ContactAddresses {
-		if options.ContactAddresses[index], _, err = roster.ParseAddress(address); err != nil {
-			return newUsageError("--contact: %w", err)
-		}
+	if err := normalizeAddresses("--contact", options.ContactAddresses); err != nil {
+		return err
 	}
 	passphrase, err := app.readPassphrase(options.passphrasePath, "Passphrase: ")
 	if err != nil {

@@ -165,6 +165,8 @@ func (o *peerOptions) overrideSettings(flags *pflag.FlagSet, settings *datadir.C
 			settings.MaxStorage = o.overrides.MaxStorage
 		case "max-upload":
 			settings.MaxUpload = o.overrides.MaxUpload
+		case "stable-contact":
+			settings.IsStableContact = o.overrides.IsStableContact
 		case "metrics":
 			settings.Metrics = o.overrides.Metrics
 		}

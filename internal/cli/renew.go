@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"custody/internal/access/profile"
 	"custody/internal/operator/admin"
 )
 
@@ -21,6 +23,7 @@ type renewalReport struct {
 func newRenewCommand(app *application) *cobra.Command {
 	var issuerOptions issuerFlags
 	var lifetime time.Duration
+	var stableContacts []string
 	command := &cobra.Command{
 		Use:   "renew [PATH...]",
 		Short: "Renew certificates",
@@ -28,16 +31,34 @@ func newRenewCommand(app *application) *cobra.Command {
 The exit code is 4 if a peer was not reachable; repeat the command when it is back.
 
 With arguments, renew only those client profiles, or data directories of stopped peers, in place.
-Both also work after a certificate has expired. IDs and keys never change. Only --lifetime can shorten a validity.`,
+Both also work after a certificate has expired. IDs and keys never change. Only --lifetime can shorten a validity.
+
+A renewed profile gets current contacts. If all those of your own profile have left, name a running peer with --contact.
+--stable-contacts lists addresses at which you keep a peer that runs with --stable-contact. A profile or invitation
+that has them outlives its other contacts. Later ones get those of the administrator's profile.`,
 		RunE: func(command *cobra.Command, paths []string) error {
+			if err := cmp.Or(normalizeAddresses("--contact", issuerOptions.contactAddresses), normalizeAddresses("--stable-contacts", stableContacts)); err != nil {
+				return err
+			}
+			if err := profile.ValidateStableContacts(stableContacts); err != nil {
+				return newUsageError("--stable-contacts: %w", err)
+			}
 			return issuerOptions.runWithIssuer(command.Context(), app, func(issuer *admin.Issuer) error {
 				issuer.Lifetime, issuer.KeepsLaterExpiry = lifetime, !command.Flags().Changed("lifetime")
+				if command.Flags().Changed("stable-contacts") {
+					issuer.StableContacts = append([]string{}, stableContacts...)
+				}
+				for _, err := range issuer.CheckStableContacts(command.Context()) {
+					app.printNotice("warning: a stable contact does not answer: %v", err)
+				}
 				return runRenew(command.Context(), app, issuer, paths)
 			})
 		},
 	}
 	issuerOptions.addFlags(command)
 	addLifetimeFlag(command, &lifetime)
+	command.Flags().StringSliceVar(&issuerOptions.contactAddresses, "contact", nil, "`host:port` of a running peer; may be repeated")
+	command.Flags().StringSliceVar(&stableContacts, "stable-contacts", nil, "`host:port,...` that replace the stable contacts of the renewed profiles; '' removes them")
 	return command
 }
 

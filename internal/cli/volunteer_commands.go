@@ -59,5 +59,6 @@ func addSettingFlags(flags *pflag.FlagSet, settings *datadir.Config) {
 	flags.StringVar(&settings.Advertise, "advertise", settings.Advertise, "`host:port` that others dial (default: this peer's address as others see it)")
 	flags.Var(&settings.MaxStorage, "max-storage", "most disk space for copies, such as 10GB; 0 means no limit")
 	flags.Var(&settings.MaxUpload, "max-upload", "upload limit, such as 20Mbit/s, which danger lifts; 0 means no limit")
+	flags.BoolVar(&settings.IsStableContact, "stable-contact", settings.IsStableContact, "answer members that know only this peer's address; only for a peer whose address is no secret")
 	flags.StringVar(&settings.Metrics, "metrics", settings.Metrics, "`address` of the Prometheus endpoint; on loopback it also serves pprof")
 }

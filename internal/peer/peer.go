@@ -121,6 +121,10 @@ func (p *Peer) startServices() (err error) {
 		return err
 	}
 	p.restoreAnnouncedDamage()
+	if p.config.Settings.IsStableContact {
+		p.disk.Identity.BecomeStableContact()
+	}
+	stableContacts := p.disk.Invitation.StableContacts // A departure erases them once the node runs.
 	listener, err := transport.Listen(p.config.Settings.Listen)
 	if err != nil {
 		return err
@@ -128,6 +132,7 @@ func (p *Peer) startServices() (err error) {
 	if err := p.startNode(contents, listener); err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	p.tasks.Go(func() { p.addStableContacts(stableContacts) })
 	p.closers = append(p.closers, p.control.Close)
 	// Without a socket the peer still serves, and applies the recorded state.
 	if err := p.control.EnsureSocket(); fsutil.IgnoreUnwritable(err) != nil {

@@ -107,6 +107,25 @@ func (i *Identity) maskToken(token []byte, peer protocol.PeerID, hello helloReco
 	subtle.XORBytes(token, token, mac.Sum(nil))
 }
 
+// anyPeer is the target of a caller that knows an address, but not which peer it has today.
+const anyPeer protocol.PeerID = 0
+
+// BecomeStableContact makes ReadHello accept a probe for anyPeer. Whoever has had credentials can then find this peer by scanning addresses.
+func (i *Identity) BecomeStableContact() { i.isStableContact.Store(true) }
+
+// unmaskToken converts a token to its plain form if it addresses this peer.
+func (i *Identity) unmaskToken(token []byte, hello helloRecord) (isValid bool) {
+	hasProof := func() bool { return hmac.Equal(token[:proofSize], make([]byte, proofSize)) }
+	masked := [tokenSize]byte(token)
+	i.maskToken(token, i.ID, hello)
+	if hasProof() || !i.isStableContact.Load() {
+		return hasProof()
+	}
+	copy(token, masked[:])
+	i.maskToken(token, anyPeer, hello)
+	return hasProof() && Channel(token[proofSize+1]) == ChannelProbe
+}
+
 func getDiscoveryMessage(token []byte, hello helloRecord) []byte {
 	return slices.Concat([]byte("custody discovery\x00"), token[:discoveryExpirySize], hello.prefix, hello.suffix)
 }
@@ -139,7 +158,7 @@ func (i *Identity) ReadHello(input io.Reader) (Hello, error) {
 	case err != nil:
 		return Hello{}, ErrInvalidToken
 	case len(token) == tokenSize:
-		if i.maskToken(token, i.ID, parts); !hmac.Equal(token[:proofSize], make([]byte, proofSize)) {
+		if !i.unmaskToken(token, parts) {
 			return Hello{}, ErrInvalidToken
 		}
 		hello.WireVersion, hello.Channel = token[proofSize], Channel(token[proofSize+1])

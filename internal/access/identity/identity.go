@@ -46,6 +46,8 @@ type Identity struct {
 	current   atomic.Pointer[tls.Certificate]
 	verified  verifiedSet
 	observed  observedKeyChecks
+
+	isStableContact atomic.Bool
 }
 
 // Load parses credentials and checks that their parts belong together. It accepts an expired certificate.

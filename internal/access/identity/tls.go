@@ -17,12 +17,21 @@ func (i *Identity) NewClient(conn net.Conn, target Target) *tls.Conn {
 
 // NewClientWithVersion is NewClient for a caller that announces the given wire version.
 func (i *Identity) NewClientWithVersion(conn net.Conn, target Target, wireVersion uint8) *tls.Conn {
+	return i.newTargetClient(conn, target, wireVersion, false)
+}
+
+// NewUnaddressedClient is NewClient for ChannelProbe and a stable contact, whose ID is unknown.
+func (i *Identity) NewUnaddressedClient(conn net.Conn) *tls.Conn {
+	return i.newTargetClient(conn, Target{Peer: anyPeer, Channel: ChannelProbe, AcceptsRestricted: true}, protocol.WireVersion, true)
+}
+
+func (i *Identity) newTargetClient(conn net.Conn, target Target, wireVersion uint8, acceptsAnyPeer bool) *tls.Conn {
 	token := make([]byte, tokenSize)
 	token[proofSize], token[proofSize+1] = wireVersion, byte(target.Channel)
 	copy(token[announcementOffset:], target.Announcement[:])
 	sealToken := func(token []byte, hello helloRecord) { i.maskToken(token, target.Peer, hello) }
 	return i.newClient(&helloWriter{Conn: conn, token: token, sealToken: sealToken}, func(server Description) error {
-		if server.Subject.ID != target.Peer {
+		if server.Subject.ID != target.Peer && !acceptsAnyPeer {
 			return protocol.NewError(protocol.CodeUnreachable, "the address belongs to %s, expected %s", server.Subject.ID, target.Peer)
 		}
 		if server.HasExpired() && !target.AcceptsRestricted {

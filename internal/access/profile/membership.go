@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
+	"unicode"
 
 	"custody/internal/access/identity"
 	"custody/internal/base/units"
@@ -16,10 +18,15 @@ import (
 
 // Membership is what a peer or client needs to connect to its archive. Embed it in the struct of a TOML file.
 type Membership struct {
-	Archive     Archive              `toml:"archive"`
-	Credentials identity.Credentials `toml:"credentials"`
-	Contacts    []Contact            `toml:"contacts"`
+	// StableContacts are addresses, usually with host names, at which the administrator keeps some peer, whatever its ID.
+	StableContacts []string             `toml:"stable_contacts,omitempty"`
+	Archive        Archive              `toml:"archive"`
+	Credentials    identity.Credentials `toml:"credentials"`
+	Contacts       []Contact            `toml:"contacts"`
 }
+
+// MaxStableContactCount leaves most of the addresses of an invitation, which are bounded, to ordinary contacts.
+const MaxStableContactCount = 8
 
 // Contact is a peer from which the directory can be pulled.
 type Contact struct {
@@ -69,6 +76,19 @@ func (m *Membership) ValidateArchive() error {
 		if _, _, err := net.SplitHostPort(contact.Address); err != nil || contact.ID == 0 {
 			return fmt.Errorf("contact %d has id %s and address %q: expected a peer's ID and host:port",
 				index+1, contact.ID, contact.Address)
+		}
+	}
+	return ValidateStableContacts(m.StableContacts)
+}
+
+// ValidateStableContacts checks a value of Membership.StableContacts.
+func ValidateStableContacts(addresses []string) error {
+	if len(addresses) > MaxStableContactCount {
+		return fmt.Errorf("there are %d stable contacts, expected at most %d", len(addresses), MaxStableContactCount)
+	}
+	for _, address := range addresses {
+		if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" || strings.ContainsFunc(address, unicode.IsSpace) {
+			return fmt.Errorf("a stable contact is %q, expected host:port", address)
 		}
 	}
 	return nil

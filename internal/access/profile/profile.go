@@ -132,7 +132,7 @@ func (p *Profile) validateFields() error {
 		return err
 	case subject.Role == protocol.RolePeer:
 		return errors.New("the credentials have role peer: expected those of a reader, writer or administrator")
-	case len(p.Contacts) == 0:
+	case len(p.Contacts)+len(p.StableContacts) == 0:
 		return errors.New("there is no [[contacts]] entry: add the id and address of a peer")
 	case len(p.SealingKey) != sealing.KeySize:
 		return fmt.Errorf("sealing_key has %d bytes, expected %d", len(p.SealingKey), sealing.KeySize)

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"custody/internal/access/identity"
 	"custody/internal/access/profile"
@@ -62,7 +61,7 @@ func OpenWithOptions(ctx context.Context, membership *profile.Membership, option
 	}
 	if err := s.awaitFirstComparison(ctx); err != nil {
 		s.Close()
-		return nil, err
+		return nil, s.explainConnectionError(err)
 	}
 	return s, nil
 }
@@ -88,7 +87,7 @@ func Start(membership *profile.Membership, options Options) (*Session, error) {
 	config.OverrideAddress, config.SaveContacts = s.host.OverrideAddress, s.cache.saveContacts
 	s.router = routing.NewClient(s.host.Reactor, s.table, config)
 	s.firstComparison = make(chan error, 1)
-	s.host.Run(func() { s.router.RefreshNow(func(err error) { s.firstComparison <- err }) })
+	s.startFirstComparison(membership.StableContacts)
 	return s, nil
 }
 
@@ -105,7 +104,7 @@ func (s *Session) AwaitConnection(ctx context.Context) error {
 	if err != nil {
 		s.Close()
 	}
-	return err
+	return s.explainConnectionError(err)
 }
 
 func (s *Session) awaitFirstComparison(ctx context.Context) (err error) {
@@ -135,8 +134,8 @@ func (s *Session) Close() {
 // GetSelf returns the ID and role of the credentials.
 func (s *Session) GetSelf() protocol.Caller { return s.self }
 
-// GetCertificateExpiry returns the end of the validity of the certificate in use.
-func (s *Session) GetCertificateExpiry() time.Time { return s.identity.GetExpiry() }
+// DescribeCertificate returns the content of the certificate in use.
+func (s *Session) DescribeCertificate() identity.Description { return s.identity.GetDescription() }
 
 // RenewCertificate presents a renewal of the session's PEM certificate from now on. It does nothing for the current one.
 func (s *Session) RenewCertificate(certificate string) error {

@@ -27,6 +27,8 @@ type Issuer struct {
 	Contacts []profile.Contact
 	// HasCurrentContacts means that Contacts come from the running archive, and so may replace those of a renewed profile.
 	HasCurrentContacts bool
+	// StableContacts also go into each file. They are initially those of the administrator's profile. If nil, a renewed profile keeps its own.
+	StableContacts []string
 	// Lifetime is the validity of each certificate. It is initially identity.DefaultLifetime.
 	Lifetime time.Duration
 	// KeepsLaterExpiry makes a renewal keep an expiry beyond Lifetime, because the local clock may be behind.
@@ -75,7 +77,7 @@ func parseIssuer(operator *profile.Profile, authorityText string) (*Issuer, erro
 }
 
 func newIssuer(authority *identity.Authority, operator *profile.Profile) *Issuer {
-	issuer := &Issuer{Contacts: operator.Contacts, Lifetime: identity.DefaultLifetime, authority: authority, operator: operator}
+	issuer := &Issuer{Contacts: operator.Contacts, StableContacts: operator.StableContacts, Lifetime: identity.DefaultLifetime, authority: authority, operator: operator}
 	if operator.HasSignedKeyCheck() {
 		issuer.ConfirmKeys()
 	}
@@ -167,7 +169,11 @@ func (i *Issuer) InvitePeer(path, domain string) (protocol.PeerID, error) {
 }
 
 func (i *Issuer) createMembership(credentials identity.Credentials) profile.Membership {
-	return profile.Membership{Archive: i.operator.Archive, Credentials: credentials, Contacts: i.Contacts}
+	contacts := i.Contacts
+	if len(i.StableContacts) > 0 { // They count towards the addresses that a seized disk reveals.
+		contacts = contacts[:min(len(contacts), contactCount-len(i.StableContacts))]
+	}
+	return profile.Membership{Archive: i.operator.Archive, Credentials: credentials, Contacts: contacts, StableContacts: i.StableContacts}
 }
 
 // ChooseContacts returns a random sample of the dialable peers that are not retired, preferring those that are not evacuating.

@@ -123,13 +123,14 @@ func RestoreKeyBackup(ctx context.Context, path, passphrase string, layout Layou
 		return 0, err
 	}
 	addS3Keys(issuer.operator)
-	if err := issuer.addContacts(ctx, options.ContactAddresses); err != nil {
+	if err := issuer.AddContacts(ctx, options.ContactAddresses); err != nil {
 		return 0, err
 	}
 	return previous.ID, issuer.writeOperatorFiles(layout, options.AuthorityPath, append(backup.Credentials, previous))
 }
 
-func (i *Issuer) addContacts(ctx context.Context, addresses []string) error {
+// AddContacts puts the running peers at addresses before the Contacts, and before those of the administrator's profile in memory.
+func (i *Issuer) AddContacts(ctx context.Context, addresses []string) error {
 	subject, err := i.operator.LoadIdentity()
 	if err != nil {
 		return err
@@ -140,6 +141,7 @@ func (i *Issuer) addContacts(ctx context.Context, addresses []string) error {
 			return fmt.Errorf("contact %s: %w", address, err)
 		}
 		i.Contacts = append([]profile.Contact{{ID: id, Address: address}}, i.Contacts...)
+		i.HasCurrentContacts = true
 	}
 	i.operator.Contacts = i.Contacts
 	return nil

@@ -12,6 +12,7 @@ import (
 
 	"custody/internal/access/profile"
 	"custody/internal/base/concurrency"
+	"custody/internal/network/transport"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
 )
@@ -61,6 +62,23 @@ func (a *Admin) renewPeer(ctx context.Context, issuer *Issuer, peer protocol.Pee
 	}
 	_, err = callPeer[*protocol.Done](ctx, a, peer, &protocol.RenewCertificate{Certificate: []byte(certificate)})
 	return renewed, err
+}
+
+// CheckStableContacts returns an error for each of the StableContacts at which a client would find no peer.
+func (i *Issuer) CheckStableContacts(ctx context.Context) (failures []error) {
+	subject, err := i.operator.LoadIdentity()
+	if err != nil {
+		return []error{err}
+	}
+	var mutex sync.Mutex
+	transport.IdentifyStableContacts(ctx, subject, i.StableContacts, func(_ string, _ protocol.PeerID, err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err != nil {
+			failures = append(failures, err)
+		}
+	})
+	return failures
 }
 
 func (i *Issuer) getRenewedExpiry(certificate string) time.Time {
@@ -119,6 +137,9 @@ func (i *Issuer) renewProfile(path string) error {
 	renewed.LacksKeyCheck = renewed.LacksKeyCheck && i.operator.LacksKeyCheck
 	if i.HasCurrentContacts {
 		renewed.Contacts = i.Contacts
+	}
+	if i.StableContacts != nil {
+		renewed.StableContacts = i.StableContacts
 	}
 	if err := renewed.Save(path); err != nil {
 		return err

@@ -3,6 +3,7 @@ package admin
 import (
 	"time"
 
+	"custody/internal/access/identity"
 	"custody/internal/base/health"
 	"custody/internal/protocol"
 )
@@ -16,9 +17,9 @@ type Survey struct {
 	// MarkerEpochs is needed to tell the handoffs of documents from those of bucket markers.
 	MarkerEpochs MarkerEpochs
 
-	witnessCount  int
-	profileExpiry time.Time
-	isRevoked     func(protocol.PeerID) bool // For IDs that are not in Peers.
+	witnessCount       int
+	profileCertificate identity.Description
+	isRevoked          func(protocol.PeerID) bool // For IDs that are not in Peers.
 }
 
 // Status holds the totals of an archive. Object counts omit the groups without a majority.

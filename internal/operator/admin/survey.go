@@ -73,7 +73,7 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 	}
 	survey := &Survey{
 		Status: groups.totals, Groups: groups.groups, Peers: peers, Transfers: groups.transfers, MarkerEpochs: markerEpochs,
-		witnessCount: a.GetArchive().WitnessCount, profileExpiry: a.session.GetCertificateExpiry(),
+		witnessCount: a.GetArchive().WitnessCount, profileCertificate: a.session.DescribeCertificate(),
 		isRevoked: func(id protocol.PeerID) bool {
 			return readTable(a, func(table *directory.Table) bool { return table.IsRevoked(id) })
 		},

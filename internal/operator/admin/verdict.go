@@ -272,11 +272,11 @@ func findExpiringPeers(s *Survey) health.Finding {
 }
 
 func findExpiringProfile(s *Survey) health.Finding {
-	if !s.isExpiring(s.profileExpiry) {
+	if s.profileCertificate.Expiry.IsZero() || !s.profileCertificate.IsExpiring(s.Status.Time, expiryWarningPeriod) {
 		return health.Finding{}
 	}
 	return health.NewFinding(health.LevelWarning, "profile_expiring", "this profile's certificate expires on %s",
-		s.profileExpiry.Format(time.DateOnly)).WithNextStep("run 'custody renew'")
+		s.profileCertificate.Expiry.Format(time.DateOnly)).WithNextStep("run 'custody renew'")
 }
 
 // isExpiring is false for the zero time, which means unknown.

@@ -35,6 +35,9 @@ type Config struct {
 	Metrics    string     `toml:"metrics" comment:"The address of the Prometheus endpoint, such as '127.0.0.1:9710'. If empty, there is none."`
 
 	DisablePortMapping bool `toml:"disable_port_mapping" comment:"If true, the peer never asks the router to forward a port with UPnP or NAT-PMP."`
+	// IsStableContact lets profiles and invitations reach the archive after all their contacts have left. It is off by default, because a
+	// former member can find such a peer by scanning addresses. Turn it on for a peer whose address is no secret. See journal/stable-contacts.md.
+	IsStableContact bool `toml:"stable_contact,omitempty" comment:"If true, the peer answers members that know its address, but not its ID."`
 }
 
 type configFile struct {

@@ -102,15 +102,15 @@ func (l *Locked) RenewCertificate(certificate string) error {
 func (l *Locked) eraseContacts() error {
 	l.renewalMutex.Lock()
 	defer l.renewalMutex.Unlock()
-	if len(l.Invitation.Contacts) == 0 {
+	if len(l.Invitation.Contacts)+len(l.Invitation.StableContacts) == 0 {
 		return nil
 	}
 	erased := l.Invitation
-	erased.Contacts, erased.Credentials.Certificate = nil, l.Identity.GetCertificate()
+	erased.Contacts, erased.StableContacts, erased.Credentials.Certificate = nil, nil, l.Identity.GetCertificate()
 	if err := l.replaceInvitation(erased); err != nil {
 		return err
 	}
-	l.Invitation.Contacts = nil
+	l.Invitation.Contacts, l.Invitation.StableContacts = nil, nil
 	return nil
 }
 

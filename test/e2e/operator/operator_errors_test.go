@@ -44,7 +44,7 @@ func TestJoinExplainsTheFilesOfAnInterruptedJoin(t *testing.T) {
 func TestVerdictFollowsTheRenewedCertificateOfASession(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1})
-	for _, lifetime := range []string{"24h", "9000h"} {
+	for _, lifetime := range []string{"24h", "30d", "9000h"} {
 		cluster.RunCommand("renew", cluster.GetAdminProfilePath(), "--lifetime", lifetime).ExpectExitCode(0)
 		renewed := testassert.RequireValue(profile.Load(cluster.GetAdminProfilePath()))
 		testassert.RequireNoError(t, cluster.Admin.GetSession().RenewCertificate(renewed.Credentials.Certificate))
