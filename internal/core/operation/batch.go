@@ -53,12 +53,6 @@ func (b *Batch) IsFull() bool {
 // GetByteCount returns the total size of the sealed objects.
 func (b *Batch) GetByteCount() int64 { return b.byteCount }
 
-// writeQueue holds the writes that arrive while a transfer of their group is being prepared.
-// Each has a blocked caller, which bounds the queue.
-type writeQueue struct {
-	waiting []*Write
-}
-
 // SubmitWrite coalesces the concurrent writes of one group. A write to an idle group starts at once.
 // Writes that arrive while a transfer is being prepared leave together when its stream starts, or after maxQueueDelay.
 func (c *Client) SubmitWrite(w *Write) {
@@ -66,10 +60,11 @@ func (c *Client) SubmitWrite(w *Write) {
 	w.outdatedAt = c.reactor.GetNow() + maxPreparationDelay
 	if w.item.Size > maxQueuedObjectSize {
 		c.startStore([]*Write{w}, func() {}, func() {})
-	} else if queue := c.writeQueues[group]; queue != nil {
-		queue.waiting = append(queue.waiting, w)
-	} else {
-		c.writeQueues[group] = &writeQueue{waiting: []*Write{w}}
+		return
+	}
+	waiting, isPreparing := c.writeQueues[group]
+	c.writeQueues[group] = append(waiting, w)
+	if !isPreparing {
 		c.storeQueuedWrites(group)
 	}
 }
@@ -78,9 +73,8 @@ func (c *Client) SubmitWrite(w *Write) {
 func (c *Client) StoreBatch(batch *Batch, done func()) { c.startStore(batch.writes, func() {}, done) }
 
 func (c *Client) storeQueuedWrites(group protocol.GroupID) {
-	queue := c.writeQueues[group]
 	var taken Batch
-	queue.waiting = slices.DeleteFunc(queue.waiting, func(w *Write) bool { return !w.isRunning() || taken.TryAdd(w) })
+	c.writeQueues[group] = slices.DeleteFunc(c.writeQueues[group], func(w *Write) bool { return !w.isRunning() || taken.TryAdd(w) })
 	if len(taken.writes) == 0 {
 		delete(c.writeQueues, group)
 		return

@@ -37,9 +37,10 @@ type Client struct {
 	role         protocol.Role
 	writeTimeout time.Duration
 
-	holders     holderCache
-	readSlots   readLimiter
-	writeQueues map[protocol.GroupID]*writeQueue // Only those of the groups that are preparing a store.
+	holders   holderCache
+	readSlots readLimiter
+	// writeQueues has, for each group that is preparing a store, the writes that wait. Each has a blocked caller, which bounds the queue.
+	writeQueues map[protocol.GroupID][]*Write
 	pings       map[pingKey][]func(error)
 
 	absences       map[protocol.PeerID]absence
@@ -54,7 +55,7 @@ func NewClient(config Config) *Client {
 		uploader: config.Uploader, role: config.Role, writeTimeout: config.WriteTimeout,
 		holders:     holderCache{reactor: config.Reactor, entries: make([]holderEntry, config.HolderCacheSize)},
 		readSlots:   readLimiter{reactor: config.Reactor, queues: map[readDestination]*readQueue{}},
-		writeQueues: map[protocol.GroupID]*writeQueue{},
+		writeQueues: map[protocol.GroupID][]*Write{},
 		pings:       map[pingKey][]func(error){},
 
 		absences: map[protocol.PeerID]absence{}, presenceChecks: map[protocol.PeerID]*presenceCheck{},

@@ -110,7 +110,8 @@ func (m *monitor) getProgressDuration() time.Duration { return m.progressAt - m.
 
 // sharePing lets the monitors of one peer share a ping, so that a backlog does not multiply them.
 func (c *Client) sharePing(key pingKey, done func(error)) {
-	if c.pings[key] = append(c.pings[key], done); len(c.pings[key]) > 1 {
+	c.pings[key] = append(c.pings[key], done)
+	if len(c.pings[key]) > 1 {
 		return
 	}
 	reactor.Call(c.reactor, key.peer, &protocol.Ping{}, c.reactor.ScaleTimeout(key.timeout), func(_ *protocol.Done, err error) {

@@ -137,7 +137,10 @@ func (r *Read) abortOpen(err error, finish func(error)) {
 func (r *Read) chooseHolder() {
 	if r.options.ViaPeer != 0 {
 		r.askViaPeer()
-	} else if r.location = r.client.holders.getLocation(r.options.Object); r.location.Holder != 0 && !r.client.isSuspect(r.location.Holder) {
+		return
+	}
+	r.location = r.client.holders.getLocation(r.options.Object)
+	if r.location.Holder != 0 && !r.client.isSuspect(r.location.Holder) {
 		r.cacheTimer = r.client.reactor.RunAfter(r.client.reactor.ScaleTimeout(cacheCheckDelay), r.checkCachedHolder)
 		r.askHolder(r.location.Holder)
 	} else {
@@ -203,7 +206,8 @@ func (r *Read) acceptAnswer(location *protocol.Location, err error) bool {
 
 // askHolder sends no request to an absent peer unless it answers a ping.
 func (r *Read) askHolder(peer protocol.PeerID) {
-	if r.peer = peer; !r.isPeerAbsent() {
+	r.peer = peer
+	if !r.isPeerAbsent() {
 		r.acquireSlot()
 		return
 	}
@@ -304,6 +308,7 @@ func (r *Read) handleHeader(header *protocol.ReadHeader) {
 	}
 }
 
+// followRedirect asks the holder that a peer or witness has named. After maxMissCount redirects, overwrites are outrunning the read.
 func (r *Read) followRedirect(holder protocol.PeerID) {
 	r.failureCount, r.missCount = 0, r.missCount+1
 	switch {
@@ -323,7 +328,8 @@ func (r *Read) handleFailure(cause error) {
 	code := protocol.GetCode(cause)
 	if code == protocol.CodeObjectBusy {
 		// Retries by all readers of a popular document would fill the holder's link. Only a read that has begun waits.
-		if cause = protocol.NewError(protocol.CodeOverloaded, "%v", cause); r.selection.Version == 0 {
+		cause = protocol.NewError(protocol.CodeOverloaded, "%v", cause)
+		if r.selection.Version == 0 {
 			r.finishOpen(nil, cause)
 			return
 		}
@@ -336,7 +342,8 @@ func (r *Read) handleFailure(cause error) {
 		return
 	}
 	isUnreachable := code == protocol.CodeUnreachable || code == protocol.CodeDenied
-	if r.lastError = cause; isUnreachable {
+	r.lastError = cause
+	if isUnreachable {
 		r.lastError = ClassifyError(protocol.CodeHolderUnreachable, cause, "holder %s is unreachable", r.peer)
 	}
 	r.confirmHolder(func(holder protocol.PeerID) {
@@ -353,18 +360,15 @@ func (r *Read) handleFailure(cause error) {
 	})
 }
 
+// isFinalReadCode reports whether a holder's refusal describes the object or the request, so that another attempt would get it too.
 func isFinalReadCode(code protocol.Code) bool {
-	switch code {
-	case protocol.CodeUnrecovered, protocol.CodeMissing, protocol.CodeCorrupt, protocol.CodeInvalid:
-		return true
-	default:
-		return false
-	}
+	return code == protocol.CodeUnrecovered || code == protocol.CodeMissing || code == protocol.CodeCorrupt || code == protocol.CodeInvalid
 }
 
 func (r *Read) recordHolderFailure() (isLimitReached bool) {
 	now := r.client.reactor.GetNow()
-	if r.failureCount++; r.failureCount == 1 {
+	r.failureCount++
+	if r.failureCount == 1 {
 		r.firstFailureAt = now
 	}
 	return r.failureCount >= minHolderFailureCount && now-r.firstFailureAt >= holderGracePeriod
@@ -404,6 +408,7 @@ func (r *Read) expireOpen(err error) {
 	r.failOpen(err)
 }
 
+// failOpen also discards the cached holder, so that the next read of the object asks the witnesses.
 func (r *Read) failOpen(err error) {
 	if r.selection.Version != 0 && protocol.GetCode(err) == protocol.CodeNotFound {
 		err = r.newReplacedError()
