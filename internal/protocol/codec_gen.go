@@ -10182,8 +10182,8 @@ func (z Precondition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareHandoff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Attempt.Boot)
@@ -10205,6 +10205,10 @@ func (z *PrepareHandoff) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Labels", za0002)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AbortedIndexes)))
+	for za0003 := range z.AbortedIndexes {
+		o = msgp.AppendInt(o, z.AbortedIndexes[za0003])
 	}
 	return
 }
@@ -10314,6 +10318,27 @@ func (z *PrepareHandoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AbortedIndexes")
+			return
+		}
+		if cap(z.AbortedIndexes) >= int(zb0006) {
+			z.AbortedIndexes = (z.AbortedIndexes)[:zb0006]
+		} else {
+			z.AbortedIndexes = make([]int, zb0006)
+		}
+		for za0003 := range z.AbortedIndexes {
+			z.AbortedIndexes[za0003], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AbortedIndexes", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10336,6 +10361,7 @@ func (z *PrepareHandoff) Msgsize() (s int) {
 	for za0002 := range z.Labels {
 		s += z.Labels[za0002].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.AbortedIndexes) * (msgp.IntSize))
 	return
 }
 

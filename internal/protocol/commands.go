@@ -35,6 +35,9 @@ type PrepareHandoff struct {
 	IsRescue bool
 	// Labels is empty, or in a rescue has the label of each of Copies. It also admits the copies of a version that is neither recorded nor obsolete.
 	Labels []Label
+	// AbortedIndexes also admits those of Copies that an aborted handoff has created, because the holder of the listed copy does not verify it.
+	// Only the leader sets it, and only from FormatVersioned on. Sorted.
+	AbortedIndexes []int
 }
 
 // StoreItem is one object of a PrepareStore.

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -237,44 +236,6 @@ func TestCopyThatWasNeverRecordedStopsNoGroupAfterAPowerFailure(t *testing.T) {
 	})
 }
 
-// The restored log has prepared the receiver's copy, and aborts its transfer.
-func TestKnownIssueRestoreDuringAHandoffWipesItsCopy(t *testing.T) {
-	t.Parallel()
-	var violation error
-	runScript(t, threeVoterShape, func(c *cluster) {
-		c.loadObjects(smallObjectSize)
-		c.waitForStep(stepBytesReceived)
-		sender := c.getHolder(c.objects[0])
-		backups := c.backUpWitnesses()
-		c.setRotationPaused(true)
-		c.RunFor(5 * time.Second)
-		sender.destroyHost() // It would report its copy as missing, which makes the other one a spare.
-		stored := c.listOracleRecords()
-		c.restoreAfterPowerFailure(backups, 0)
-		violation = cmp.Or(violation, catchViolation("has no copy", func() { c.assertCopiesExist(stored) }))
-	})
-	testassert.ExpectKnownIssue(t, violation)
-}
-
-// Every running peer has the same state as in TestKnownIssueRestoreDuringAHandoffWipesItsCopy, but no disk was restored.
-func TestPowerFailureBeforeACommitLeavesOneCopyBesideAnAbsentSender(t *testing.T) {
-	t.Parallel()
-	runScript(t, threeVoterShape, func(c *cluster) {
-		c.loadObjects(smallObjectSize)
-		c.waitForStep(stepKeysWriting)
-		sender, label := c.getHolder(c.objects[0]), c.listOracleRecords()[0].Label
-		removeCut := c.isolateHosts(c.listWitnesses()...)
-		c.assertTrue(c.RunUntil(time.Minute, func() bool { return len(c.listIntactCopies(label)) == 2 }), "the receiver has no copy")
-		c.cutPowerOfAllHosts()
-		c.RunFor(time.Minute)
-		removeCut()
-		c.startPeersExcept(sender)
-		c.RunFor(70 * time.Second)
-		c.assertTrue(c.getHolder(label.Object) == sender && len(c.listIntactCopies(label)) == 1,
-			"the copies are %+v, expected only that of the sender", c.listIntactCopies(label))
-	})
-}
-
 func TestRunningHolderKeepsACopyWhoseCommitTheRestoredWitnessesLack(t *testing.T) {
 	t.Parallel()
 	runScript(t, threeVoterShape, func(c *cluster) {
@@ -338,51 +299,6 @@ func TestRefusedHandoffAtThePositionOfALostStoreLeavesItsCopyForeign(t *testing.
 			})
 		})
 		c.assertCopiesExist(stored)
-		c.assertResult(c.readFirstObject(), resultRefused)
-	})
-}
-
-func TestKnownIssueRunningHolderOfAnEarlierReleaseStopsNoRestoredGroup(t *testing.T) {
-	t.Parallel()
-	var violation error
-	runScript(t, restoreShape, func(c *cluster) {
-		backups, stored := c.storeAfterBackup()
-		// The check of an earlier release, which has only Copies, replaces those of the holder.
-		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
-			if request, isRequest := message.(*protocol.GroupRequest); isRequest {
-				if check, isCheck := request.Body.Message.(*protocol.CheckCopies); isCheck {
-					return len(check.CommittedIndexes) > 0
-				}
-			}
-			return false
-		})
-		c.restoreBesideRunningPeers(backups, func() {})
-		holder := c.hostsByID[stored[0].GetHolder()]
-		holder.process.Run(func() {
-			query := &protocol.CheckCopies{Copies: []protocol.CopyRef{stored[0].Label.GetRef()}}
-			routing.Call(holder.node.Router, 0, query, operationTimeout, func(_ *protocol.CopyStatuses, err error) { c.assertNoError(err) })
-		})
-		c.RunFor(time.Minute)
-		if c.readFirstObject().result == resultNotFound {
-			violation = errors.New("an acknowledged store is not found, although its holder has kept running")
-		}
-	})
-	testassert.ExpectKnownIssue(t, violation)
-}
-
-// The holder is off, and another peer sends what a holder of an earlier release would.
-func TestHandoffOfAForeignCopyStopsARestoredGroup(t *testing.T) {
-	t.Parallel()
-	runScript(t, restoreShape, func(c *cluster) {
-		backups, stored := c.storeAfterBackup()
-		c.hostsByID[stored[0].GetHolder()].cutPower()
-		c.restoreBesideRunningPeers(backups, func() {})
-		others := c.listHosts(func(h *host) bool { return h.isRunning() && !c.isWitness(h, 0) })
-		others[0].process.Run(func() {
-			command := &protocol.PrepareHandoff{Receiver: others[1].record.ID, Copies: []protocol.CopyRef{stored[0].Label.GetRef()}}
-			routing.Call(others[0].node.Router, 0, command, operationTimeout, func(*protocol.Prepared, error) {})
-		})
-		c.RunFor(10 * time.Second)
 		c.assertResult(c.readFirstObject(), resultRefused)
 	})
 }
@@ -621,41 +537,6 @@ func TestEqualVersionSeeds(t *testing.T) {
 		size.peerCount, size.objectCount = 16, 1+world.Random.IntN(4)
 		return size
 	}, runEqualVersionScenario)
-}
-
-// A holder of an earlier release sends no digests.
-func TestUnaskedPeerGetsNoWipeWithoutADigestAfterAFork(t *testing.T) {
-	t.Parallel()
-	runScript(t, restoreShape, func(c *cluster) {
-		restored, replacement := c.restoreBeforeReplacement(0)
-		stored := c.listOracleRecords()[0]
-		if stored.GetHolder() == replacement.record.ID {
-			return // It stays off.
-		}
-		late := c.listHosts(func(h *host) bool { return h.isRunning() && !slices.Contains(restored, h) && len(h.disk.copies) == 0 })[0]
-		c.holdMessages(func(_, to *host, message protocol.Message) bool {
-			_, isListing := message.(*protocol.ListCopies)
-			return isListing && to == late
-		})
-		c.startRecovery(restored[1], recovery.Options{AcceptsStale: true}).requireThrough(recovery.StepFinish)
-		holder := c.hostsByID[stored.GetHolder()]
-		holder.setState(protocol.PeerDanger)
-		c.waitForCondition(time.Minute, "a handoff verifies the content", holder.node.Holder.IsEmpty)
-		expectStatus := func(digests protocol.CopyDigests, expected protocol.CopyStatus) {
-			var actual []protocol.CopyStatus
-			late.process.Run(func() {
-				query := &protocol.CheckCopies{Copies: []protocol.CopyRef{stored.Label.GetRef()}, Digests: digests}
-				routing.Call(late.node.Router, 0, query, operationTimeout, func(reply *protocol.CopyStatuses, err error) {
-					c.assertNoError(err)
-					actual = reply.CopyStatuses
-				})
-			})
-			c.waitForCondition(time.Minute, "the check is answered", func() bool { return actual != nil })
-			c.assertTrue(actual[0] == expected, "with %d digests the status is %d, expected %d", len(digests), actual[0], expected)
-		}
-		expectStatus(nil, protocol.CopyStatusUnknown)
-		expectStatus(protocol.CopyDigests{stored.Label.Digest}, protocol.CopyStatusObsolete)
-	})
 }
 
 // addSecondContents writes another content of each of records to the disk of h, which it stops.

@@ -2,16 +2,24 @@ package simulator
 
 var witnessMutations = []mutation{
 	{
-		name: "unasked peer wipes without a digest", file: "core/witness/checks.go", tests: "UnaskedPeerGetsNoWipe",
-		original: "return !hasDigest &&", replacement: "return false && !hasDigest &&",
-	},
-	{
-		name: "foreign copy is wiped", file: "core/witness/checks.go", tests: "CopyThatRestoredWitnesses",
-		original: "range reply.ForeignIndexes {", replacement: "range reply.ForeignIndexes[:0] {",
+		name: "foreign copy is wiped", file: "core/retention/retention.go", tests: "CopyThatRestoredWitnesses",
+		original: "case facts.IsDivergent && !facts.HasSuccessor:", replacement: "case false:",
 	},
 	{
 		name: "history of a label is ignored", file: "core/witness/foreign_copies.go", tests: "StartsAfterACompaction",
-		original: "if state.GetTimeline().LacksCommand(origin.Command) {", replacement: "if false {",
+		original: "case state.GetTimeline().LacksCommand(origin.Command):", replacement: "case false:",
+	},
+	{
+		name: "copy of an aborted handoff is wiped without proof", file: "core/retention/retention.go", tests: "RestoreDuringAHandoff",
+		original: "facts.FollowsListedCopy || facts.IsListedDiskFaulty", replacement: "facts.IsListedDiskFaulty",
+	},
+	{
+		name: "copy of an aborted handoff waits for its sender", file: "core/witness/spares.go", tests: "BecomesSafeBesideAnAbsentSender",
+		original: "if request.IsRescue {", replacement: "if false {",
+	},
+	{
+		name: "peer admits its own rescue", file: "core/witness/spares.go", tests: "CannotAdmitItsOwnRescue",
+		original: "request.AbortedIndexes = nil", replacement: "",
 	},
 	{
 		name: "merge waits for three voters", file: "core/witness/leadership.go", tests: "OnlySurvivors",

@@ -16,6 +16,13 @@ func (o *oracle) isRescuable(object *objectState) bool {
 	return isAdopted || o.unverifiedAdoptions[object.getCopyKey()] || object.record.Damage != protocol.CodeOK
 }
 
+// hasAbortedCopy reports whether peer has received the recorded version of object, which may be nil, in a handoff that follows the record's.
+func (o *oracle) hasAbortedCopy(peer protocol.PeerID, object *objectState) bool {
+	return object != nil && object.exists && slices.ContainsFunc(o.versionCopies[getVersionKey(object.record.Label.GetRef())], func(key copyKey) bool {
+		return key.transfer > object.record.Label.Transfer && o.durableCopies[key].record.ID == peer
+	})
+}
+
 // observeAdoption takes a label that has just become the record. A Commit would have closed its transfer in the same entry.
 func (o *oracle) observeAdoption(label protocol.Label) {
 	state, key := o.getGroupState(label.Object), getCopyKey(label.GetRef())

@@ -32,10 +32,13 @@ func (l *Ledger) prepareHandoff(entry *protocol.LogEntry, command *protocol.Prep
 	}
 	opened, cursor := transfers.NewHandoff(l.applied, entry, command), l.records.NewCursor()
 	for index, ref := range command.Copies {
-		switch held, hasLabel := cursor.FindObject(ref.Object), index < len(command.Labels); {
-		case hasLabel && l.recovery.HasQuarantine() && l.recovery.IsQuarantined(ref, held):
+		held, hasLabel, isAborted := cursor.FindObject(ref.Object), index < len(command.Labels), l.isAbortedCopy(command, index)
+		isRecordedVersion := held != nil && held.Label.Version == ref.Version
+		isSource := l.isHeld(held, sender, ref) || command.IsRescue && l.isRescuable(ref, held) || isAborted && isRecordedVersion
+		switch {
+		case hasLabel && l.recovery.HasQuarantine() && (l.recovery.IsQuarantined(ref, held) || isAborted && !isRecordedVersion):
 			opened.AttachQuarantinedCopy(index, command.Labels[index])
-		case !l.isHeld(held, sender, ref) && (!command.IsRescue || !l.isRescuable(ref, held)),
+		case !isSource,
 			// Its commit would fail, and leave a further spare copy.
 			hasLabel && l.recovery.IsOtherContent(command.Labels[index], held.Label):
 			opened.Codes[index] = protocol.CodeNotHolder
@@ -58,6 +61,16 @@ func (l *Ledger) isHeld(current *records.Object, holder protocol.PeerID, ref pro
 // and nobody has verified it. The commit of the handoff compares the new copy with the record's digest.
 func (l *Ledger) isRescuable(ref protocol.CopyRef, current *records.Object) bool {
 	return current != nil && ref.Version == current.Label.Version && (current.Damage != protocol.CodeOK || l.recovery.IsUnverified(current.Label))
+}
+
+// isAbortedCopy reports whether the leader has admitted the copy at index, and no handoff has since created a successor.
+func (l *Ledger) isAbortedCopy(command *protocol.PrepareHandoff, index int) bool {
+	if _, isAdmitted := slices.BinarySearch(command.AbortedIndexes, index); !isAdmitted {
+		return false
+	}
+	ref := command.Copies[index]
+	listed, holder := l.FindListedCopy(ref.Object, ref.Version)
+	return holder != 0 && listed.Transfer < ref.Transfer
 }
 
 // commitTransfer is the only place at which a handoff or a store changes custody.

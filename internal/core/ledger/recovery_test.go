@@ -198,7 +198,7 @@ func TestEachFurtherContentOfOneVersionIsKept(t *testing.T) {
 		label := newLabel("a", first, first)
 		expectStatus := func(expected protocol.CopyStatus) {
 			t.Helper()
-			copies := f.GetRecovery().ResolveCopyAliases(peerC, []protocol.CopyRef{label.GetRef()}, protocol.CopyDigests{label.Digest})
+			copies := f.GetRecovery().ResolveCopyAliases([]protocol.CopyRef{label.GetRef()}, protocol.CopyDigests{label.Digest})
 			if actual := f.CheckCopies(copies).CopyStatuses[0]; actual != expected {
 				t.Fatalf("the status of %+v is %d, expected %d", copies, actual, expected)
 			}
@@ -247,7 +247,7 @@ func TestReusedAttemptPreparesNoOtherObject(t *testing.T) {
 	}
 }
 
-func TestSenderOfASecondContentWipesItWithoutADigest(t *testing.T) {
+func TestSenderOfASecondContentWipesOnlyThatContent(t *testing.T) {
 	f := newFixture(t)
 	first := f.storeObjects(peerA, "a")
 	f.beginGeneration()
@@ -259,14 +259,9 @@ func TestSenderOfASecondContentWipesItWithoutADigest(t *testing.T) {
 	rescue := &protocol.PrepareHandoff{Receiver: peerC, IsRescue: true, Copies: copies, Labels: []protocol.Label{label}}
 	transfer := f.applyCommand(peerB, f.GetRecovery().ResolveRescueAliases(rescue)).(*protocol.Prepared).Transfer
 	f.applyCommand(peerC, &protocol.Commit{Transfer: transfer, IsVerified: true})
-	expectStatus := func(holder protocol.PeerID, expected protocol.CopyStatus) {
-		t.Helper()
-		if actual := f.CheckCopies(f.GetRecovery().ResolveCopyAliases(holder, copies, nil)).CopyStatuses[0]; actual != expected {
-			t.Errorf("the status on peer %s is %d, expected %d", holder, actual, expected)
+	for digest, expected := range map[protocol.Digest]protocol.CopyStatus{label.Digest: obsolete, newLabel("a", first, first).Digest: current} {
+		if actual := f.CheckCopies(f.GetRecovery().ResolveCopyAliases(copies, protocol.CopyDigests{digest})).CopyStatuses[0]; actual != expected {
+			t.Errorf("the status of the content with digest %x is %d, expected %d", digest, actual, expected)
 		}
 	}
-	expectStatus(peerB, current) // The peer is unasked, so it may have a third content.
-	f.applyCommand(writer, &protocol.RecordProgress{AskedPeers: []protocol.PeerID{peerA, peerB}})
-	expectStatus(peerA, current)
-	expectStatus(peerB, obsolete)
 }

@@ -73,7 +73,7 @@ type CopyFacts struct {
 	AwaitsLedger   bool // The copy precedes a recovery that has not merged the ledger of every survivor.
 	IsDivergent    bool // The committed log has not prepared the copy, or has lost its commit.
 	IsUncompared   bool // Only missing records make the copy obsolete, and the survivors may lack its origin.
-	HasSuccessor   bool // The record has the same version and a later transfer.
+	HasSuccessor   bool // The listed copy has a later transfer.
 	// FollowsListedCopy means that the listed copy has an earlier transfer. The ledger has then aborted the handoff that created
 	// this copy. A restored ledger can abort a handoff that had committed, and whose sender has wiped the listed copy.
 	FollowsListedCopy     bool

@@ -5,6 +5,7 @@ import (
 
 	"custody/internal/core/multiraft"
 	"custody/internal/core/reactor"
+	"custody/internal/core/retention"
 	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
@@ -22,14 +23,14 @@ type waitingCheck struct {
 	expiresAt reactor.Instant // Noticed at the next tick.
 }
 
-// isCommitted reports whether the holder has seen the group record the copy at index.
-func (w waitingCheck) isCommitted(index int) bool {
-	_, isListed := slices.BinarySearch(w.request.CommittedIndexes, index)
-	return isListed
-}
-
-func (w waitingCheck) needsConfirmation(status protocol.CopyStatus) bool {
-	return status == protocol.CopyStatusObsolete || status == protocol.CopyStatusCurrent && w.request.ConfirmsCurrent
+// checkResult is the leader's decision about the copies of one check.
+type checkResult struct {
+	reply *protocol.CopyStatuses
+	// needsConfirmation means that the reply, or the evidence of a rollback, is valid only if a majority confirms the ledger.
+	needsConfirmation bool
+	rollback          rollbackEvidence
+	// unverified and revoked have the listed copies whose holders must read them, and those whose holders are revoked.
+	unverified, revoked copiesByHolder
 }
 
 // copyChecker tells holders the status of their copies.
@@ -37,7 +38,11 @@ type copyChecker struct {
 	leaderContext
 	checks            []waitingCheck
 	damageReportCount uint32
-	verifications     map[protocol.CopyRef]bool // False while the holder is being asked. See retainUnverifiedSpares.
+	verifier          *copyVerifier
+}
+
+func newCopyChecker(shared leaderContext) *copyChecker {
+	return &copyChecker{leaderContext: shared, verifier: &copyVerifier{leaderContext: shared, verifications: map[protocol.CopyRef]*verification{}}}
 }
 
 func (c *copyChecker) checkCopies(holder protocol.PeerID, request *protocol.CheckCopies, reply replyFunc) {
@@ -52,31 +57,41 @@ func (c *copyChecker) checkCopies(holder protocol.PeerID, request *protocol.Chec
 	}
 }
 
-// answerCheck orders no wipe without a majority's confirmation. A stale ledger may lack the damage that makes a copy the last intact one,
-// or the transfer of a copy that seems foreign.
+// answerCheck asks a majority to confirm the ledger only if the answer depends on that.
 func (c *copyChecker) answerCheck(check waitingCheck) {
-	if c.leader.IsConfirmedSince(check.arrivedAt) {
-		c.answerConfirmedCheck(check)
-		return
-	}
-	if statuses, foreign := c.getCopyStatuses(check); !foreign.hasEvidence() && !slices.ContainsFunc(statuses.CopyStatuses, check.needsConfirmation) {
-		check.reply(statuses)
+	isConfirmed := c.leader.IsConfirmedSince(check.arrivedAt)
+	if result := c.decideCheck(check, isConfirmed); isConfirmed || !result.needsConfirmation {
+		c.sendResult(check, result)
 		return
 	}
 	c.leader.ConfirmRead(func(err *protocol.Error) {
 		if err != nil {
 			check.reply(err)
 		} else {
-			c.answerConfirmedCheck(check)
+			c.sendResult(check, c.decideCheck(check, true))
 		}
 	})
 }
 
-func (c *copyChecker) answerConfirmedCheck(check waitingCheck) {
-	statuses, foreign := c.getCopyStatuses(check)
-	c.retainUnverifiedSpares(check, statuses.CopyStatuses)
-	if check.reply(statuses); foreign.hasEvidence() {
-		c.reactor.Defer(func() { c.handleForeignCopies(check.holder, foreign) })
+// sendResult answers a check, and starts the work that changes the answer to the next one.
+func (c *copyChecker) sendResult(check waitingCheck, result checkResult) {
+	check.reply(result.reply)
+	c.verifier.requestVerifications(result.unverified)
+	if len(result.revoked) == 0 && result.rollback.isEmpty() {
+		return
+	}
+	// The caller may be applying an entry, and a leader proposes nothing meanwhile.
+	c.reactor.Defer(func() {
+		result.revoked.forEachChunk(c.reportRevokedCopies)
+		c.recordRollback(check.holder, result.rollback)
+	})
+}
+
+// reportRevokedCopies records the copies of a revoked holder as missing. The ledger then admits the rescue of their spares.
+func (c *copyChecker) reportRevokedCopies(holder protocol.PeerID, copies []protocol.CopyRef) {
+	if c.leader.IsCurrent() {
+		report := &protocol.ReportDamage{Damage: protocol.CodeMissing, Copies: copies}
+		c.leader.ProposeCommand(protocol.Caller{ID: holder, Role: protocol.RolePeer}, report, maxPrepareProposalCount, func(protocol.Message) {})
 	}
 }
 
@@ -88,11 +103,12 @@ func (c *copyChecker) reportDamage(caller protocol.Caller, report *protocol.Repo
 		reply(protocol.NewError(protocol.CodeSuperseded, "mark revision %d is outdated", report.MarkRevision))
 		return
 	}
-	command := &protocol.ReportDamage{Damage: report.Damage, Copies: c.leader.GetLedger().GetRecovery().ResolveCopyAliases(caller.ID, report.Copies, report.Digests)}
+	command := &protocol.ReportDamage{Damage: report.Damage, Copies: c.leader.GetLedger().GetRecovery().ResolveCopyAliases(report.Copies, report.Digests)}
 	c.leader.ProposeCommand(caller, command, maxProposalCount, func(result protocol.Message) {
 		if _, isApplied := result.(*protocol.CopyStatuses); isApplied {
 			query := &protocol.CheckCopies{Copies: report.Copies, Digests: report.Digests, Origins: report.Origins}
-			c.answerConfirmedCheck(waitingCheck{holder: caller.ID, request: query, reply: reply})
+			check := waitingCheck{holder: caller.ID, request: query, reply: reply}
+			c.sendResult(check, c.decideCheck(check, true))
 		} else {
 			reply(result)
 		}
@@ -107,41 +123,48 @@ func (c *copyChecker) getMarkRevision(holder protocol.PeerID) uint64 {
 	return c.leader.GetTerm()<<32 | uint64(c.damageReportCount)
 }
 
-// getCopyStatuses answers CopyStatusUnknown for an object of another group, which the ledger would take for a deleted one,
-// and for a copy that may be from another history.
-func (c *copyChecker) getCopyStatuses(check waitingCheck) (*protocol.CopyStatuses, foreignCopies) {
-	copies := c.leader.GetLedger().GetRecovery().ResolveCopyAliases(check.holder, check.request.Copies, check.request.Digests)
-	reply, groupCount := c.leader.GetLedger().CheckCopies(copies), c.table.GetArchive().GroupCount
-	for index, ref := range copies {
-		if ref.Object.GetGroup(groupCount) != c.group ||
-			reply.CopyStatuses[index] == protocol.CopyStatusObsolete && (c.leader.GetLedger().GetRecovery().MayBeInOtherTimeline(ref) || c.isContentUnknown(check, index)) {
-			reply.CopyStatuses[index] = protocol.CopyStatusUnknown
-		}
-	}
-	c.retainLastCopies(copies, reply.CopyStatuses)
-	foreign := c.findForeignCopies(check, copies, reply.CopyStatuses)
-	reply.ForeignIndexes, reply.LastCommand = foreign.indexes, c.leader.GetLedger().GetTimeline().GetLastCommand()
-	for _, index := range reply.ForeignIndexes {
-		// A later transfer of the same version follows the rollback, so its copy exists. A rescue of the foreign copy leads to one.
-		ref := copies[index]
-		if recorded, _ := c.leader.GetLedger().GetRecords().FindRecordedCopy(ref.Object); reply.CopyStatuses[index] == protocol.CopyStatusObsolete &&
-			(recorded.Version != ref.Version || recorded.Transfer <= ref.Transfer) {
-			reply.CopyStatuses[index] = protocol.CopyStatusUnknown
-		}
-	}
+// decideCheck collects the facts about each copy, and lets retention.DecideCopyAction give its status. It changes no state.
+func (c *copyChecker) decideCheck(check waitingCheck, isConfirmed bool) checkResult {
+	state, groupCount := c.leader.GetLedger(), c.table.GetArchive().GroupCount
+	copies := state.GetRecovery().ResolveCopyAliases(check.request.Copies, check.request.Digests)
+	reply, origins := state.CheckCopies(copies), indexOrigins(check.request)
+	result := checkResult{reply: reply, unverified: copiesByHolder{}, revoked: copiesByHolder{}}
+	result.rollback = c.findDivergentCopies(check, copies, reply.CopyStatuses, origins)
+	reply.ForeignIndexes, reply.LastCommand = result.rollback.divergentIndexes, state.GetTimeline().GetLastCommand()
 	if len(reply.MarkedIndexes) > 0 {
 		reply.MarkRevision = c.getMarkRevision(check.holder)
 	}
-	foreign.assumesFork = c.retainUncomparedCopies(check.holder, check.request.Origins, copies, reply.CopyStatuses)
-	return reply, foreign
-}
-
-// isContentUnknown reports whether the group needs the digest of the copy at index, and has it neither from the check nor from a listing.
-// A holder of an earlier release sends none.
-func (c *copyChecker) isContentUnknown(check waitingCheck, index int) bool {
-	_, hasDigest := check.request.Digests.FindDigest(index)
-	state := c.leader.GetLedger()
-	return !hasDigest && state.GetRecovery().NeedsDigest(check.request.Copies[index]) && (state.GetRecovery().IsUnasked(check.holder) || c.table.IsRevoked(check.holder))
+	for index, ref := range copies {
+		facts := retention.CopyFacts{Status: reply.CopyStatuses[index], IsUnconfirmed: !isConfirmed, IsInOtherGroup: ref.Object.GetGroup(groupCount) != c.group}
+		var listed protocol.CopyRef
+		var listedHolder protocol.PeerID
+		// The other facts cost lookups, and are objections to a wipe.
+		if facts.Status == protocol.CopyStatusObsolete {
+			listed, listedHolder = state.FindListedCopy(ref.Object, ref.Version)
+			facts.AwaitsLedger = state.GetRecovery().MayBeInOtherTimeline(ref)
+			facts.IsUncompared = state.GetRecovery().RequiresForkAssumption(check.holder, ref, origins[ref.Transfer].GetVersionOrigin(ref.Version))
+			_, facts.IsDivergent = slices.BinarySearch(reply.ForeignIndexes, index)
+		}
+		if listedHolder != 0 {
+			facts.HasSuccessor, facts.FollowsListedCopy = listed.Transfer > ref.Transfer, listed.Transfer < ref.Transfer
+			facts.IsListedHolderRevoked, facts.IsListedDiskFaulty = c.table.IsRevoked(listedHolder), c.table.GetFault(listedHolder).IsDiskFault()
+			facts.IsListedCopyVerified, facts.IsVerificationOverdue = c.verifier.isVerified(listed), c.verifier.isOverdue(listed)
+		}
+		action, reason := retention.DecideCopyAction(facts)
+		reply.CopyStatuses[index] = action.GetStatus()
+		switch {
+		case reason == retention.ReasonUnverified:
+			result.unverified[listedHolder] = append(result.unverified[listedHolder], listed)
+		case reason == retention.ReasonRevokedHolder:
+			result.revoked[listedHolder] = append(result.revoked[listedHolder], listed)
+		case reason == retention.ReasonUncompared:
+			result.rollback.assumesFork = true
+		case reason == retention.ReasonUnconfirmed, action == retention.ActionHold && check.request.ConfirmsCurrent:
+			result.needsConfirmation = true
+		}
+	}
+	result.needsConfirmation = result.needsConfirmation || !result.rollback.isEmpty()
+	return result
 }
 
 // finishChecks answers the checks whose transfer has ended or whose wait has expired.

@@ -58,7 +58,7 @@ func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserv
 		unregister:    func() { delete(s.leaderships, shared.group) },
 		reader:        newReader(shared),
 		placer:        &placer{leaderContext: shared, history: s.searchHistory},
-		checker:       &copyChecker{leaderContext: shared, verifications: map[protocol.CopyRef]bool{}},
+		checker:       newCopyChecker(shared),
 		events:        &eventFeed{leaderContext: shared},
 		supervisor:    &supervisor{leaderContext: shared},
 		notifier:      newNotifier(shared, s.restarts),
@@ -139,11 +139,7 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 			limit = min(limit, l.leader.GetLedger().GetTransfers().GetFreeTransferCount())
 		}
 		l.placer.recordBatch(request.Receiver, len(request.Copies))
-		command = l.leader.GetLedger().GetRecovery().ResolveRescueAliases(request)
-		handleResult = func(result protocol.Message) {
-			l.checker.checkRefusedHandoff(caller.ID, request, result)
-			reply(result)
-		}
+		command = l.checker.verifier.admitAbortedCopies(*l.leader.GetLedger().GetRecovery().ResolveRescueAliases(request))
 	case *protocol.ReportDamage:
 		l.checker.reportDamage(caller, request, reply)
 		return

@@ -36,17 +36,9 @@ func (s *State) resolveLabel(label protocol.Label) protocol.Label {
 	return s.assignAlias(label, s.getSource(label.Object))
 }
 
-// NeedsDigest reports whether the recovery has seen signs of two timelines, so that ref may not be the listed content of its version.
-func (s *State) NeedsDigest(ref protocol.CopyRef) bool {
-	isForked := func(fork protocol.Position) bool {
-		return fork.GetGeneration() == protocol.Position(ref.Version).GetGeneration()
-	}
-	return s != nil && (ref.Version < s.metadata.uncomparedBelow || slices.ContainsFunc(s.metadata.forks, isForked)) &&
-		s.findListedVersion(ref.Object, ref.Version) != nil
-}
-
 // ResolveCopyAliases returns copies with the versions under which the ledger lists their contents. It does not modify copies.
-func (s *State) ResolveCopyAliases(holder protocol.PeerID, copies []protocol.CopyRef, digests protocol.CopyDigests) []protocol.CopyRef {
+// A digest is missing only for an absent copy, or if the holder has not learned of the recovery, and that holder discards the answer.
+func (s *State) ResolveCopyAliases(copies []protocol.CopyRef, digests protocol.CopyDigests) []protocol.CopyRef {
 	if !s.HasExtendedMetadata() {
 		return copies
 	}
@@ -54,31 +46,9 @@ func (s *State) ResolveCopyAliases(holder protocol.PeerID, copies []protocol.Cop
 	for index, ref := range copies {
 		if digest, isKnown := digests.FindDigest(index); isKnown {
 			resolved[index].Version = s.resolveLabel(protocol.Label{Object: ref.Object, Version: ref.Version, Digest: digest}).Version
-		} else {
-			resolved[index].Version = s.inferVersion(holder, ref)
 		}
 	}
 	return resolved
-}
-
-// inferVersion resolves a copy without a digest. If the ledger lists the same reference on another peer although holder
-// was asked, then holder has one of the other contents. The copy gets an obsolete alias only if all aliases are obsolete for it.
-func (s *State) inferVersion(holder protocol.PeerID, ref protocol.CopyRef) protocol.Version {
-	listed, listedHolder := s.ledger.Records.FindRecordedCopy(ref.Object)
-	if listed.Version != ref.Version {
-		listed, listedHolder = s.FindQuarantinedCopy(ref.Object, ref.Version)
-	}
-	isOtherCopy, inferred := listed == ref && listedHolder != holder && !s.IsUnasked(holder), ref
-	for _, known := range s.quarantined[ref.Object] {
-		switch label := known.Record.Label; {
-		case !label.Version.IsAlias():
-		case label.Transfer == ref.Transfer && known.Record.GetHolder() == holder:
-			return label.Version
-		case isOtherCopy && (inferred == ref || !s.IsQuarantined(inferred, nil)):
-			inferred.Version = label.Version
-		}
-	}
-	return inferred.Version
 }
 
 // ResolveRescueAliases is ResolveCopyAliases for a valid command.
