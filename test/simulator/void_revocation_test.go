@@ -3,12 +3,14 @@ package simulator
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 var authorityKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
@@ -83,6 +85,29 @@ func TestVoidRevocationLosesNoGroup(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueRunningClientRemembersAVoidRevocation(t *testing.T) {
+	t.Parallel()
+	var violation error
+	size := spareShape
+	size.epoch = time.Hour
+	runScript(t, size, func(c *cluster) {
+		c.installAuthority()
+		c.loadObjects(smallObjectSize)
+		holder := c.getHolder(c.objects[0])
+		c.revokeHosts(c.listReceivers()[0], holder)
+		c.RunFor(5 * time.Second)
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.voidOrderKey(c.listWitnesses()[0])
+		c.RunFor(time.Minute)
+		if c.readFirstObject().result == resultRefused {
+			violation = errors.New("a client refuses a read from a holder whose revocation is void")
+		}
+		c.clients[0] = c.startClient(protocol.RoleWriter)
+		c.assertResult(c.readFirstObject(), resultOK)
+	})
+	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestRevokedMajorityKeepsItsLogsAndCommitsNothing(t *testing.T) {

@@ -91,6 +91,11 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 				"%d replicas no longer vote, because this disk was restored or has lost writes", count).
 				withNextStep("keep the peer running. If that lasts, ask the administrator to run 'custody recover-group --all --dry-run'"))
 		}
+		if count := report.Status.Witness.ReplicaCount; count > 0 && record.HasSlowUplink() {
+			diagnosis.Checks = append(diagnosis.Checks, newCheck("witness", health.LevelWarning,
+				"the uplink or --max-upload is below %s, and the traffic of %d replicas can make this peer's documents unreadable", units.Rate(protocol.MinWitnessUplink), count).
+				withNextStep("wait a minute for faster peers to take the replicas. If that lasts, raise --max-upload, or tell the administrator"))
+		}
 		if report.HasSegmentLimit {
 			diagnosis.Checks = append(diagnosis.Checks, newCheck("packets", health.LevelWarning, "the network drops large packets, so this peer sends smaller ones").
 				withNextStep("turn on MSS clamping on the router, or lower this machine's MTU"))
@@ -125,6 +130,9 @@ func checkUnresponsivePeer(directory *datadir.Directory, obstacle Obstacle, err 
 
 func checkState(report *control.Report) Check {
 	switch state := report.Status.Record.State; {
+	case report.IsRevoked && report.Status.Holder.CopyCount == 0 && report.Status.Witness.ReplicaCount > 0:
+		return newCheck("peer", health.LevelFailed, "revoked by the administrator, and %d groups have not yet removed its replicas", report.Status.Witness.ReplicaCount).
+			withNextStep("keep it running. If that lasts, ask the administrator to run 'custody status'")
 	case report.IsRevoked && report.Status.Holder.CopyCount == 0:
 		return newCheck("peer", health.LevelFailed, "revoked by the administrator").
 			withNextStep("ask for a new invitation")

@@ -150,8 +150,10 @@ func TestRevokedPeerKeepsCurrentCopiesUntilItIsSalvaged(t *testing.T) {
 	if expected := (admin.SalvageResult{ID: revoked.ID, Receiver: receiver.ID, SalvagedCount: uint64(len(held) - 3)}); result != expected {
 		t.Errorf("result is %+v, expected %+v", result, expected)
 	}
-	if holder := cluster.GetHolder(held[3]); holder != receiver {
-		t.Errorf("the holder is %s, expected %s", holder.ID, receiver.ID)
+	// The receiver is a witness of that document's group, and so hands it on.
+	history := testassert.RequireValue(cluster.Client.History(t.Context(), held[3]))
+	if !slices.ContainsFunc(history, func(tenure client.Tenure) bool { return tenure.Holder == receiver.ID }) {
+		t.Errorf("the history is %+v, expected the holder %s in it", history, receiver.ID)
 	}
 	cluster.ExpectDocuments(documents)
 	cluster.RunCommand("get", held[1], "-").ExpectExitCode(3)
