@@ -251,6 +251,7 @@ func TestRepeatedAdoptCommandSharesOneLogEntry(t *testing.T) {
 		c.destroyWitnesses()
 		administrator := c.recoverGroup(c.findRunningHost(holder))
 		c.RunFor(5 * time.Second)
+		holder.process.Pause() // As a witness it would hand the adopted copy off, which takes further entries.
 		leader, _ := c.getRoles()
 		getLastIndex := func() uint64 { return leader.node.Witness.GetReplicaState(0).LastIndex }
 		// The second round shows that an applied command is proposed again.
@@ -277,6 +278,7 @@ func TestRepeatedAdoptCommandSharesOneLogEntry(t *testing.T) {
 			deliverRaftMessages()
 			c.waitForCondition(2*time.Second, "every request has a reply", func() bool { return replyCount == requestCount })
 		}
+		holder.process.Resume()
 		c.finishRecovery(administrator)
 		c.assertFirstObjectIs(1)
 	})

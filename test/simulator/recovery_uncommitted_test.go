@@ -74,6 +74,18 @@ func TestTruncatedDeleteOfADeposedLeaderWipesNothing(t *testing.T) {
 	})
 }
 
+// handOffKeptCopyWithoutWipe moves the only kept copy, and cuts its sender off before that learns of the commit.
+func (c *cluster) handOffKeptCopyWithoutWipe() (receiver *host, removeCut func()) {
+	c.RunFor(15 * time.Second) // A holder that has become a witness first hands the copy on.
+	sender := c.hostsByID[c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].GetHolder()]
+	sender.setState(protocol.PeerDanger)
+	receiver = c.waitForStep(stepCommitSent)
+	sender.setState(protocol.PeerActive)
+	removeCut = c.isolateHosts(sender)
+	c.RunFor(5 * time.Second)
+	return receiver, removeCut
+}
+
 func TestDamagedKeptCopyIsReplacedByAnIntactOne(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
@@ -83,11 +95,7 @@ func TestDamagedKeptCopyIsReplacedByAnIntactOne(t *testing.T) {
 		c.destroyWitnesses()
 		c.endFaults()
 		c.requirePlan().requireFinish()
-		sender.setState(protocol.PeerDanger)
-		receiver := c.waitForStep(stepCommitSent)
-		sender.setState(protocol.PeerActive)
-		removeCut := c.isolateHosts(sender)
-		c.RunFor(5 * time.Second)
+		receiver, removeCut := c.handOffKeptCopyWithoutWipe()
 		moved := c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].Label.GetRef()
 		receiver.disk.corruptCopy(getCopyKey(moved))
 		receiver.process.Run(func() { receiver.node.Holder.ReportDamage(0, protocol.CodeCorrupt, []protocol.CopyRef{moved}) })
@@ -108,13 +116,7 @@ func TestKeptCopyOfARevokedHolderIsReplacedByItsPredecessor(t *testing.T) {
 		c.destroyWitnesses()
 		c.endFaults()
 		c.requirePlan().requireFinish()
-		c.RunFor(15 * time.Second) // A holder that has become a witness hands the kept copy on.
-		sender = c.hostsByID[c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].GetHolder()]
-		sender.setState(protocol.PeerDanger)
-		receiver := c.waitForStep(stepCommitSent)
-		sender.setState(protocol.PeerActive)
-		removeCut := c.isolateHosts(sender)
-		c.RunFor(5 * time.Second)
+		receiver, removeCut := c.handOffKeptCopyWithoutWipe()
 		receiver.destroyHost()
 		c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{receiver.record.ID}})
 		c.RunFor(5 * time.Second)

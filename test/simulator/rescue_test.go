@@ -73,10 +73,11 @@ func TestSpareCopyIsRescuedInAnArchiveOfTheMinimumSize(t *testing.T) {
 		sender, _ := c.handOffWithoutWipe()
 		c.corruptFirstObject()
 		sender.startPeer()
-		c.waitUntilEmpty(sender)
+		// A witness receives the spare, and hands it back at once.
+		c.waitForCondition(time.Minute, "the sender is the holder again", func() bool { return c.getHolder(c.objects[0]) == sender })
 		c.assertFirstObjectIs(1)
-		c.setRotationPaused(false)
 		c.waitUntilEmpty(c.listWitnesses()...)
+		c.waitForCondition(time.Minute, "the sender has wiped the spare", func() bool { return len(sender.disk.copies) == 1 })
 	})
 }
 
