@@ -41,7 +41,7 @@ type insertion struct {
 
 var insertions = []insertion{
 	{"internal/core/routing", "Call", `breakpoint.ReachMessage("call", body)`},
-	{"internal/core/multiraft", "appendCommand", `breakpoint.ReachMessage("propose", command)`},
+	{"internal/core/witness", "ProposeCommand", `breakpoint.ReachMessage("propose", command)`},
 	{"internal/core/multiraft", "handleApplied", `if applied.reply != nil { breakpoint.ReachMessage("report", applied.reply) }`},
 	{"internal/core/holder", "streamHandoff", `breakpoint.Reach(breakpoint.SenderStreams)`},
 	{"internal/core/holder", "writeKeysAndCommit", `breakpoint.Reach(breakpoint.ReceiverWritesKeys)`},
