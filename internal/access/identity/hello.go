@@ -62,6 +62,7 @@ type Target struct {
 	// AcceptsRestricted lets the handshake succeed although the peer's certificate has expired or is revoked.
 	AcceptsRestricted bool
 	Announcement      protocol.ReadAnnouncement
+	WireVersion       uint8 // The one that the caller announces. Zero means protocol.WireVersion.
 }
 
 // Hello is a ClientHello with a valid token.

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -12,22 +13,17 @@ import (
 // NewClient returns the TLS client of a mutual TLS 1.3 connection over conn, whichever side dialled.
 // Its handshake fails with CodeUnreachable unless the target peer answers.
 func (i *Identity) NewClient(conn net.Conn, target Target) *tls.Conn {
-	return i.NewClientWithVersion(conn, target, protocol.WireVersion)
-}
-
-// NewClientWithVersion is NewClient for a caller that announces the given wire version.
-func (i *Identity) NewClientWithVersion(conn net.Conn, target Target, wireVersion uint8) *tls.Conn {
-	return i.newTargetClient(conn, target, wireVersion, false)
+	return i.newTargetClient(conn, target, false)
 }
 
 // NewUnaddressedClient is NewClient for ChannelProbe and a stable contact, whose ID is unknown.
 func (i *Identity) NewUnaddressedClient(conn net.Conn) *tls.Conn {
-	return i.newTargetClient(conn, Target{Peer: anyPeer, Channel: ChannelProbe, AcceptsRestricted: true}, protocol.WireVersion, true)
+	return i.newTargetClient(conn, Target{Peer: anyPeer, Channel: ChannelProbe, AcceptsRestricted: true}, true)
 }
 
-func (i *Identity) newTargetClient(conn net.Conn, target Target, wireVersion uint8, acceptsAnyPeer bool) *tls.Conn {
+func (i *Identity) newTargetClient(conn net.Conn, target Target, acceptsAnyPeer bool) *tls.Conn {
 	token := make([]byte, tokenSize)
-	token[proofSize], token[proofSize+1] = wireVersion, byte(target.Channel)
+	token[proofSize], token[proofSize+1] = cmp.Or(target.WireVersion, protocol.WireVersion), byte(target.Channel)
 	copy(token[announcementOffset:], target.Announcement[:])
 	sealToken := func(token []byte, hello helloRecord) { i.maskToken(token, target.Peer, hello) }
 	return i.newClient(&helloWriter{Conn: conn, token: token, sealToken: sealToken}, func(server Description) error {

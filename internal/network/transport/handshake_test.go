@@ -73,7 +73,7 @@ func TestEveryInvalidHelloGetsTheSameAlert(t *testing.T) {
 func TestWireVersionMismatchNamesTheUpgrade(t *testing.T) {
 	archive := newTestArchive(t)
 	peer, client := archive.startPeer(1, Options{}), archive.createClient(Options{})
-	newer := client.config.Identity.NewClientWithVersion(peer.dialSocket(t), identity.Target{Peer: 1, Channel: identity.ChannelControl}, protocol.WireVersion+1)
+	newer := client.config.Identity.NewClient(peer.dialSocket(t), identity.Target{Peer: 1, Channel: identity.ChannelControl, WireVersion: protocol.WireVersion + 1})
 	_, err := readFrame(newer, &protocol.Envelope{})
 	testassert.RequireErrorText(t, err, "uses wire version 2")
 

@@ -107,7 +107,7 @@ func (a *Admin) GetGroupStatus(ctx context.Context, id protocol.GroupID, query p
 	group.Leader, group.HasMajority, group.Term = new(a.session.GetLeader(id)), true, status.Term
 	group.ReachableVoterCount, group.IsRecovering, group.leaderTime = status.ReachableVoterCount, status.Recovering, status.Time
 	group.ObjectCount, group.OverdueCount, group.PendingTransferCount = status.ObjectCount, status.OverdueCount, status.PendingTransferCount
-	group.hasKeptCopy = len(status.KeptHolders) > 0
+	group.hasKeptCopy, group.FormatVersion = len(status.KeptHolders) > 0, status.Format
 	if status.ObjectCount > 0 {
 		group.LongestHoldDurationSeconds = max(status.Time.Sub(status.OldestHeldSince), 0).Seconds()
 	}

@@ -17,6 +17,7 @@ type Survey struct {
 	// MarkerEpochs is needed to tell the handoffs of documents from those of bucket markers.
 	MarkerEpochs MarkerEpochs
 
+	needsFinalize      bool // The archive's target is below protocol.NewestFormat.
 	witnessCount       int
 	profileCertificate identity.Description
 	isRevoked          func(protocol.PeerID) bool // For IDs that are not in Peers.
@@ -24,53 +25,55 @@ type Survey struct {
 
 // Status holds the totals of an archive. Object counts omit the groups without a majority.
 type Status struct {
-	Verdict                    health.Verdict `json:"verdict" table:"-"`
-	IsPartial                  bool           `json:"is_partial"` // A group is recovering or has no majority, so object counts are lower bounds.
-	ObjectCount                int64          `json:"object_count"`
-	ByteCount                  int64          `json:"byte_count" table:"size"`
-	HandoffCount               uint64         `json:"handoff_count"` // Cumulative, per object. It includes bucket markers.
-	HandoffByteCount           uint64         `json:"handoff_byte_count" table:"size"`
-	OverdueCount               int64          `json:"overdue_count"`  // Past epoch + 60 s, whatever the cause.
-	StrandedCount              int64          `json:"stranded_count"` // Not lost, but on a holder that did not reply.
-	LostCount                  int64          `json:"lost_count"`     // On a retired holder, or recorded as damaged by a group that is not recovering.
-	DamagedCount               int64          `json:"damaged_count"`
-	PendingTransferCount       int64          `json:"pending_transfer_count"`
-	UnconfirmedWipeCount       int64          `json:"unconfirmed_wipe_count"`
-	LongestHoldDurationSeconds float64        `json:"longest_tenure_seconds"`
-	GroupCount                 int            `json:"group_count"`
-	GroupsWithoutMajority      int            `json:"groups_without_majority"`
-	DegradedGroupCount         int            `json:"degraded_group_count"` // See Group.IsDegraded.
-	RecoveringGroupCount       int            `json:"recovering_group_count"`
-	PeerCount                  int            `json:"peer_count"` // Neither left nor revoked, as are the next three counts.
-	UnreachablePeerCount       int            `json:"unreachable_peer_count"`
-	UnpolledPeerCount          int            `json:"unpolled_peer_count"` // Not asked, so neither unreachable nor holders of stranded objects.
-	EvacuatingPeerCount        int            `json:"fleeing_peer_count"`
-	DangerPeerCount            int            `json:"danger_peer_count"`      // See Peer.HasReportedDanger.
-	ExpiredPeerCount           int            `json:"expired_peer_count"`     // Absent for so long that their addresses have expired, and without objects. Nothing else counts or lists them.
-	ShortestEpochSeconds       int64          `json:"shortest_epoch_seconds"` // That the uplinks can carry. Zero is unknown.
-	Settings                                  // In effect at Time.
-	Time                       time.Time      `json:"time"`
-	Warnings                   []string       `json:"warnings,omitempty" table:"-"`
+	Verdict                    health.Verdict         `json:"verdict" table:"-"`
+	IsPartial                  bool                   `json:"is_partial"` // A group is recovering or has no majority, so object counts are lower bounds.
+	ObjectCount                int64                  `json:"object_count"`
+	ByteCount                  int64                  `json:"byte_count" table:"size"`
+	HandoffCount               uint64                 `json:"handoff_count"` // Cumulative, per object. It includes bucket markers.
+	HandoffByteCount           uint64                 `json:"handoff_byte_count" table:"size"`
+	OverdueCount               int64                  `json:"overdue_count"`  // Past epoch + 60 s, whatever the cause.
+	StrandedCount              int64                  `json:"stranded_count"` // Not lost, but on a holder that did not reply.
+	LostCount                  int64                  `json:"lost_count"`     // On a retired holder, or recorded as damaged by a group that is not recovering.
+	DamagedCount               int64                  `json:"damaged_count"`
+	PendingTransferCount       int64                  `json:"pending_transfer_count"`
+	UnconfirmedWipeCount       int64                  `json:"unconfirmed_wipe_count"`
+	LongestHoldDurationSeconds float64                `json:"longest_tenure_seconds"`
+	GroupCount                 int                    `json:"group_count"`
+	GroupsWithoutMajority      int                    `json:"groups_without_majority"`
+	DegradedGroupCount         int                    `json:"degraded_group_count"` // See Group.IsDegraded.
+	RecoveringGroupCount       int                    `json:"recovering_group_count"`
+	PeerCount                  int                    `json:"peer_count"` // Neither left nor revoked, as are the next three counts.
+	UnreachablePeerCount       int                    `json:"unreachable_peer_count"`
+	UnpolledPeerCount          int                    `json:"unpolled_peer_count"` // Not asked, so neither unreachable nor holders of stranded objects.
+	EvacuatingPeerCount        int                    `json:"fleeing_peer_count"`
+	DangerPeerCount            int                    `json:"danger_peer_count"`      // See Peer.HasReportedDanger.
+	ExpiredPeerCount           int                    `json:"expired_peer_count"`     // Absent for so long that their addresses have expired, and without objects. Nothing else counts or lists them.
+	ShortestEpochSeconds       int64                  `json:"shortest_epoch_seconds"` // That the uplinks can carry. Zero is unknown.
+	FormatVersion              protocol.FormatVersion `json:"format_version"`         // The archive's target, to which its groups rise.
+	Settings                                          // In effect at Time.
+	Time                       time.Time              `json:"time"`
+	Warnings                   []string               `json:"warnings,omitempty" table:"-"`
 }
 
 // Group describes one witness group. Without a majority, only ID, Witnesses and Outage are set.
 type Group struct {
-	ID                         protocol.GroupID    `json:"id"`
-	Leader                     *protocol.PeerID    `json:"leader"`
-	HasMajority                bool                `json:"has_majority"`
-	ReachableVoterCount        int                 `json:"reachable_voter_count"`
-	ToleratedFailureCount      int                 `json:"tolerated_failure_count" table:"-"` // Further failures of witnesses that it is sure to survive.
-	IsDegraded                 bool                `json:"is_degraded"`                       // It has a majority, but would survive fewer failures than a full group.
-	Outage                     *Outage             `json:"outage,omitempty" table:"-"`        // Set only in a Survey.
-	IsRecovering               bool                `json:"is_recovering"`
-	Generation                 protocol.Generation `json:"generation" table:"-"`
-	Term                       uint64              `json:"term" table:"-"`
-	ObjectCount                int64               `json:"object_count"`
-	OverdueCount               int64               `json:"overdue_count"`
-	PendingTransferCount       int64               `json:"pending_transfer_count" table:"-"`
-	LongestHoldDurationSeconds float64             `json:"longest_tenure_seconds" table:"-"`
-	Witnesses                  []protocol.PeerID   `json:"witnesses"` // The voters.
-	Learners                   []protocol.PeerID   `json:"learners,omitempty" table:"-"`
+	ID                         protocol.GroupID       `json:"id"`
+	Leader                     *protocol.PeerID       `json:"leader"`
+	HasMajority                bool                   `json:"has_majority"`
+	ReachableVoterCount        int                    `json:"reachable_voter_count"`
+	ToleratedFailureCount      int                    `json:"tolerated_failure_count" table:"-"` // Further failures of witnesses that it is sure to survive.
+	IsDegraded                 bool                   `json:"is_degraded"`                       // It has a majority, but would survive fewer failures than a full group.
+	Outage                     *Outage                `json:"outage,omitempty" table:"-"`        // Set only in a Survey.
+	IsRecovering               bool                   `json:"is_recovering"`
+	Generation                 protocol.Generation    `json:"generation" table:"-"`
+	FormatVersion              protocol.FormatVersion `json:"format_version" table:"-"`
+	Term                       uint64                 `json:"term" table:"-"`
+	ObjectCount                int64                  `json:"object_count"`
+	OverdueCount               int64                  `json:"overdue_count"`
+	PendingTransferCount       int64                  `json:"pending_transfer_count" table:"-"`
+	LongestHoldDurationSeconds float64                `json:"longest_tenure_seconds" table:"-"`
+	Witnesses                  []protocol.PeerID      `json:"witnesses"` // The voters.
+	Learners                   []protocol.PeerID      `json:"learners,omitempty" table:"-"`
 
 	leaderTime  protocol.Timestamp
 	hasKeptCopy bool
@@ -96,6 +99,9 @@ const (
 	StateLeft        PeerState = "left"
 	StateRevoked     PeerState = "revoked"
 )
+
+// ReasonOutdated is the Peer.Reason of a peer that is below the archive's format version, or whose build is too old to run beside this one.
+const ReasonOutdated protocol.RefusalReason = "outdated"
 
 // IsRetired reports whether the peer is no longer part of the archive.
 func (s PeerState) IsRetired() bool { return s == StateLeft || s == StateRevoked }
@@ -126,6 +132,7 @@ type Peer struct {
 	LostCount         int64                  `json:"lost_count" table:"-"`
 	ReplicaCount      int                    `json:"seat_count"`
 	SoftwareVersion   string                 `json:"software_version"`
+	FormatVersion     protocol.FormatVersion `json:"format_version" table:"-"` // The newest that it supports.
 	CertificateExpiry time.Time              `json:"certificate_expiry,omitzero" table:"-"`
 	// UplinkBitsPerSecond is the measured goodput, at most --max-upload. Until the link has limited the peer it is the highest rate seen, or 0.
 	UplinkBitsPerSecond int64 `json:"uplink_bits_per_second"`

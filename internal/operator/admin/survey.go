@@ -82,6 +82,7 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 	a.addExpiredHolders(survey, groups.loads)
 	survey.addHolderLoads(groups.loads)
 	survey.countPeers()
+	survey.markOutdatedPeers(readTable(a, (*directory.Table).GetTargetFormat))
 	a.addNamesOfPeersInDanger(survey)
 	survey.Status.ShortestEpochSeconds = int64(survey.getShortestEpoch().Seconds())
 	survey.AddVerdict()
@@ -134,7 +135,7 @@ func (a *Admin) addNamesOfPeersInDanger(survey *Survey) {
 }
 
 // ListKnownPeers returns the peers of the local directory whose records have not expired, in ID order and without contacting any.
-// It sets only ID, Address, Domain, State, AbsentSince, IsDialable, IsAlerted, ReplicaCount and SoftwareVersion.
+// It sets only ID, Address, Domain, State, AbsentSince, IsDialable, IsAlerted, ReplicaCount, SoftwareVersion and FormatVersion.
 func (a *Admin) ListKnownPeers() []Peer {
 	return readTable(a, func(table *directory.Table) []Peer {
 		peers := make([]Peer, table.GetUnexpiredCount())
@@ -189,7 +190,8 @@ func (a *Admin) addExpiredHolders(survey *Survey, loads map[protocol.PeerID]hold
 func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
 	peer := Peer{
 		ID: record.ID, Address: record.Address, Domain: record.Domain, State: StateActive, IsAlerted: table.IsAlerted(record.ID),
-		ReplicaCount: table.GetReplicaCount(record.ID), SoftwareVersion: record.SoftwareVersion, IsDialable: !record.Reachability.IsOutboundOnly,
+		ReplicaCount: table.GetReplicaCount(record.ID), IsDialable: !record.Reachability.IsOutboundOnly,
+		SoftwareVersion: record.GetRelease(), FormatVersion: record.GetSupportedFormat(),
 	}
 	switch {
 	case table.IsRevoked(record.ID):
@@ -264,6 +266,9 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentP
 				peer.State = StateUnreachable
 			}
 			peer.Reason = protocol.RefusalReason(peer.State)
+			if protocol.IsObsoleteReleaseError(err) {
+				peer.Reason = ReasonOutdated
+			}
 		}
 		peers[index] = peer
 		return nil

@@ -35,6 +35,8 @@ var verdictRules = append([]verdictRule{
 	findFaultyPeers,
 	findDegradedGroups,
 	findKeptCopies,
+	findOutdatedPeers,
+	findUnfinishedUpgrade,
 }, warningRules...)
 
 // warningRules also fill Status.Warnings.

@@ -188,6 +188,7 @@ func TestArchiveOfEachReleaseOpensWholeAndRisesToTheNewestFormat(t *testing.T) {
 				}
 			}
 			expectWholeArchive()
+			runCommand(profilePath, "upgrade", "finalize").ExpectExitCode(0)
 			getHandoffCount := func() uint64 {
 				return testcluster.ParseJSON[admin.Status](runCommand(profilePath, "status", "--json").ExpectExitCode(0)).HandoffCount
 			}

@@ -1,0 +1,159 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"custody/internal/base/concurrency"
+	"custody/internal/base/health"
+	"custody/internal/base/units"
+	"custody/internal/core/directory"
+	"custody/internal/protocol"
+)
+
+// ErrTooFewUpgradedPeers is matched by the error of CheckFeasibility.
+var ErrTooFewUpgradedPeers = errors.New("too few peers are upgraded")
+
+// Upgrade describes the step of an archive to protocol.NewestFormat.
+type Upgrade struct {
+	FormatVersion  protocol.FormatVersion `json:"format_version"` // The one to which the archive rises.
+	IsDryRun       bool                   `json:"is_dry_run"`
+	ReadyPeerCount int                    `json:"ready_peer_count"` // Upgraded, dialable, answering, and neither evacuating nor faulty.
+	// OutdatedPeers do not support FormatVersion, according to their last directory records.
+	OutdatedPeers []Peer `json:"outdated_peers"`
+	// PendingGroupCount counts the groups that have not confirmed FormatVersion.
+	PendingGroupCount int `json:"pending_group_count"`
+
+	requiredPeerCount  int
+	movedByteCount     int64 // On OutdatedPeers.
+	availableByteCount int64 // On the upgraded peers that accept copies.
+}
+
+// PlanUpgrade surveys the archive, and changes nothing.
+func (a *Admin) PlanUpgrade(ctx context.Context) (*Upgrade, error) {
+	survey, err := a.SurveyArchive(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := survey.Status.FormatVersion.CheckSupport(); err != nil {
+		return nil, err
+	}
+	return survey.planUpgrade(), nil
+}
+
+func (s *Survey) planUpgrade() *Upgrade {
+	upgrade := &Upgrade{
+		FormatVersion: protocol.NewestFormat, OutdatedPeers: []Peer{}, PendingGroupCount: countPendingGroups(s.Groups, protocol.NewestFormat),
+		requiredPeerCount: s.witnessCount + minHolderCount,
+	}
+	for _, peer := range s.Peers {
+		switch {
+		case peer.isBelowFormat(protocol.NewestFormat):
+			upgrade.OutdatedPeers = append(upgrade.OutdatedPeers, peer)
+			upgrade.movedByteCount += peer.ByteCount
+		case peer.State == StateActive && peer.Reason.DescribeFault() == "":
+			upgrade.ReadyPeerCount += countIf(peer.IsDialable)
+			upgrade.availableByteCount += peer.availableByteCount
+		}
+	}
+	return upgrade
+}
+
+// isBelowFormat is false for an expired peer, whose record has no version.
+func (p *Peer) isBelowFormat(version protocol.FormatVersion) bool {
+	return !p.State.IsRetired() && p.Address != "" && p.FormatVersion < version
+}
+
+// countPendingGroups includes the groups without a majority, whose version is unknown.
+func countPendingGroups(groups []Group, version protocol.FormatVersion) int {
+	return countMatches(groups, func(group *Group) bool { return group.FormatVersion < version })
+}
+
+// CheckFeasibility returns an error unless the upgraded peers can take over the replicas and copies of the others.
+func (u *Upgrade) CheckFeasibility() error {
+	switch {
+	case len(u.OutdatedPeers) == 0:
+		return nil
+	case u.ReadyPeerCount < u.requiredPeerCount:
+		return fmt.Errorf("%w: %d upgraded peers are dialable and in service, expected at least %d, because each group needs its witnesses and %d other holders",
+			ErrTooFewUpgradedPeers, u.ReadyPeerCount, u.requiredPeerCount, minHolderCount)
+	case u.availableByteCount < u.movedByteCount:
+		return fmt.Errorf("%w: they have room for %s, and the others hold %s", ErrTooFewUpgradedPeers, units.Size(u.availableByteCount), units.Size(u.movedByteCount))
+	}
+	return nil
+}
+
+// PublishUpgrade raises the archive's target version, which cannot be undone, and asks each outdated peer that answers to upgrade.
+func (a *Admin) PublishUpgrade(ctx context.Context, upgrade *Upgrade) error {
+	if readTable(a, (*directory.Table).GetTargetFormat) < upgrade.FormatVersion {
+		if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderFormat, Format: upgrade.FormatVersion}); err != nil {
+			return err
+		}
+	}
+	var basePeers, reachablePeers []protocol.PeerID
+	for _, peer := range upgrade.OutdatedPeers {
+		if peer.FormatVersion == protocol.FormatBase {
+			basePeers = append(basePeers, peer.ID)
+		}
+		if peer.IsReachable || peer.Reason == ReasonOutdated {
+			reachablePeers = append(reachablePeers, peer.ID)
+		}
+	}
+	// Peers of the base format ignore the target. Without this order they would keep choosing each other, and a group that one leads would never rise.
+	drained := readTable(a, func(table *directory.Table) (ids []protocol.PeerID) {
+		for _, order := range table.ListOrders(protocol.OrderDrain) {
+			ids = append(ids, order.Peers...)
+		}
+		return sortIDs(ids)
+	})
+	if err := a.publishInBatches(ctx, protocol.Order{Kind: protocol.OrderDrain, Peers: subtractIDs(basePeers, drained), Format: upgrade.FormatVersion}); err != nil {
+		return err
+	}
+	return concurrency.VisitItems(ctx, reachablePeers, orderFanout, func(ctx context.Context, _ int, id protocol.PeerID) error {
+		_ = a.session.RequestUpgrade(ctx, id) // 'custody status' names the peer whether or not its log does.
+		return nil
+	})
+}
+
+// WaitForUpgrade updates upgrade.PendingGroupCount until it is zero or ctx ends, and calls observe after each change.
+func (a *Admin) WaitForUpgrade(ctx context.Context, upgrade *Upgrade, observe func()) error {
+	return pollUntil(ctx, func() (bool, error) {
+		groups, err := a.ListGroups(ctx)
+		if err != nil {
+			return false, err
+		}
+		if count := countPendingGroups(groups, upgrade.FormatVersion); count != upgrade.PendingGroupCount {
+			upgrade.PendingGroupCount = count
+			observe()
+		}
+		return upgrade.PendingGroupCount == 0, nil
+	})
+}
+
+// markOutdatedPeers replaces the report of each peer in service that does not support target.
+// Such a peer may not know the target, and then reports that it accepts copies, or that it is being drained.
+func (s *Survey) markOutdatedPeers(target protocol.FormatVersion) {
+	s.Status.FormatVersion, s.needsFinalize = target, target < protocol.NewestFormat
+	for _, peer := range s.listPeers(func(peer *Peer) bool { return peer.State == StateActive && peer.isBelowFormat(target) }) {
+		peer.IsAccepting, peer.Reason = false, ReasonOutdated
+	}
+}
+
+func findOutdatedPeers(s *Survey) health.Finding {
+	peers := s.listPeers(func(peer *Peer) bool { return peer.Reason == ReasonOutdated })
+	finding := reportCount(len(peers), "peer", health.LevelWarning, "peers_outdated",
+		"an outdated release keeps %s from accepting documents", "ask each volunteer to upgrade custody and restart the peer")
+	return appendPeers(finding, peers, func(peer *Peer) string { return peer.ID.String() })
+}
+
+func findUnfinishedUpgrade(s *Survey) health.Finding {
+	if s.needsFinalize {
+		return health.NewFinding(health.LevelWarning, "upgrade_unfinished", "the archive has format version %d of %d, and %d of its %d peers are not upgraded",
+			s.Status.FormatVersion, protocol.NewestFormat, len(s.planUpgrade().OutdatedPeers), s.Status.PeerCount).
+			WithNextStep("run 'custody upgrade finalize --dry-run'")
+	}
+	count := countMatches(s.Groups, func(group *Group) bool { return group.HasMajority && group.FormatVersion < s.Status.FormatVersion })
+	return reportCount(count, "group", health.LevelWarning, "upgrade_unfinished",
+		"the format version is not yet raised in %s", "run 'custody upgrade finalize' again, which waits for them")
+}
