@@ -190,6 +190,29 @@ func TestEveryWitnessWritesTheCommitOfTheRaise(t *testing.T) {
 	})
 }
 
+func TestLeaderRefusesAHandoffToAnOutdatedPeer(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, baseShape, func(c *cluster) {
+		holder := c.getHolder(c.objects[0])
+		others := c.listHosts(func(h *host) bool { return h != holder && !c.isWitness(h, 0) })
+		c.downgradeHosts(others[1:]...)
+		// Like a peer of the base format, the holder does not know the target.
+		c.holdMessages(func(from, to *host, message protocol.Message) bool {
+			return to == holder && isGossip(from, to, message)
+		})
+		order := c.signOrder(formatOrder)
+		for _, h := range c.listHosts(func(h *host) bool { return h != holder }) {
+			h.saveOrder(order)
+		}
+		holder.setState(protocol.PeerLeaving)
+		c.waitForCondition(5*time.Minute, "the holder has handed the object on", func() bool { return c.getHolder(c.objects[0]) != holder })
+		c.assertTrue(!c.getHolder(c.objects[0]).isOutdated(), "an outdated peer has received the object")
+		for _, h := range others[1:] {
+			h.restartWithFormat(protocol.NewestFormat)
+		}
+	})
+}
+
 // raiseOnLeaderOnly leaves a leader that has applied the raise, and followers that know neither its commit nor the order.
 // The order spreads once c.RewriteMessage is nil.
 // The followers are sorted by their replica IDs, by which a recovery chooses among equal logs.

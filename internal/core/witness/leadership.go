@@ -135,7 +135,12 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 	limit, handleResult := maxProposalCount, reply
 	switch request := command.(type) {
 	case *protocol.PrepareHandoff:
-		if limit = l.getPrepareLimit(); !request.IsRescue && !l.table.IsEvacuating(caller.ID) {
+		if err := l.checkReceiverFormat(request); err != nil {
+			reply(err)
+			return
+		}
+		limit = l.getPrepareLimit()
+		if !request.IsRescue && !l.table.IsEvacuating(caller.ID) {
 			limit = min(limit, l.leader.GetLedger().GetTransfers().GetFreeTransferCount())
 		}
 		l.placer.recordBatch(request.Receiver, len(request.Copies))

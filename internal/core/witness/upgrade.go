@@ -35,6 +35,14 @@ func (c leaderContext) isOutdated(member protocol.Member) bool {
 	return isKnown && !record.IsExpired() && record.GetSupportedFormat() < c.getRequiredFormat()
 }
 
+// checkReceiverFormat refuses a handoff to an outdated peer, which only a sender that is outdated too, or that lacks the order, would choose.
+func (c leaderContext) checkReceiverFormat(request *protocol.PrepareHandoff) *protocol.Error {
+	if request.IsRescue || !c.isOutdated(protocol.Member{Peer: request.Receiver}) {
+		return nil
+	}
+	return protocol.NewError(protocol.CodeIneligible, "receiver %s does not support format version %d: its volunteer must upgrade custody", request.Receiver, c.getRequiredFormat())
+}
+
 func (f *formatRaiser) raiseFormat() {
 	state, route, target := f.leader.GetLedger(), f.leader.GetRoute(), f.table.GetTargetFormat()
 	if f.reactor.GetNow() < f.nextAttemptTime {
