@@ -23,15 +23,15 @@ var ledgerMutations = []mutation{
 	},
 	{
 		name: "ledger under a new replica ID is dropped", file: "core/ledger/recoverystate/merge.go", tests: "InterruptedRecoverySeeds",
-		original: "s.isAwaited(page.Witness) || s.metadata.isExtended &&", replacement: "slices.Contains(s.merge.awaitedWitnesses, page.Witness) || false &&",
+		original: "s.isAwaited(page.Witness) || s.versions.metadata.isExtended &&", replacement: "slices.Contains(s.merge.awaitedWitnesses, page.Witness) || false &&",
 	},
 	{
 		name: "ledger of an unknown witness is dropped", file: "core/ledger/recoverystate/merge.go", tests: "NoPeerKnows",
-		original: "s.metadata.isExtended && s.progress.isClosed", replacement: "false",
+		original: "s.versions.metadata.isExtended && s.progress.isClosed", replacement: "false",
 	},
 	{
 		name: "diverged histories are not compared", file: "core/ledger/recoverystate/merge.go", tests: "DivergedHistorySeeds",
-		original: "s.compareGenerations(page.Histories)", replacement: "_ = page.Histories", ignoresHistoryIDs: true,
+		original: "s.versions.compareGenerations(page.Histories)", replacement: "_ = page.Histories", ignoresHistoryIDs: true,
 	},
 	{
 		name: "copy is wiped before the other history is merged", file: "core/ledger/recoverystate/fork_awaited.go", tests: "DivergedHistorySeeds",
@@ -43,7 +43,7 @@ var ledgerMutations = []mutation{
 	},
 	{
 		name: "overwrite keeps the inherited versions", file: "core/ledger/recoverystate/versions.go", tests: "TestRecoverySeeds",
-		original: "protocol.VersionLimits{})\n\tdelete(s.quarantined, id)", replacement: "protocol.VersionLimits{})",
+		original: "protocol.VersionLimits{})\n\tdelete(t.quarantined, id)", replacement: "protocol.VersionLimits{})",
 	},
 	{
 		name: "merge restores what a fresher survivor saw end", file: "core/ledger/recoverystate/decision.go", tests: "MergeOfAnOutdatedWitness",
@@ -87,7 +87,7 @@ var ledgerMutations = []mutation{
 	},
 	{
 		name: "spare copy of an unverified adoption wiped", file: "core/ledger/recoverystate/normal_path.go", tests: "SpareCopy",
-		original: "isInherited(s, label.Transfer) || ", replacement: "",
+		original: "isInherited(s.ledger, label.Transfer) || ", replacement: "",
 	},
 	{
 		name: "rescue from an overwritten version", file: "core/ledger/handoffs.go", tests: "OverwrittenCopy",
@@ -107,7 +107,7 @@ var ledgerMutations = []mutation{
 	},
 	{
 		name: "outcomes after a pending transfer forgotten", file: "core/ledger/recoverystate/state.go", tests: "FollowsAPendingTransfer",
-		original: "s.metadata.addHorizons(lastStore)", replacement: "",
+		original: "s.versions.metadata.addHorizons(lastStore)", replacement: "",
 	},
 	{
 		name: "survivor trusted across a skipped generation", file: "core/ledger/recoverystate/state.go", tests: "SkippedGeneration",

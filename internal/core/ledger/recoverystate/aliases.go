@@ -12,7 +12,11 @@ import (
 
 // MayHaveAlias reports whether version may name more than one content.
 func (s *State) MayHaveAlias(version protocol.Version) bool {
-	return s.HasExtendedMetadata() && isInherited(s, version)
+	return s != nil && s.versions.mayHaveAlias(version)
+}
+
+func (t *versionTable) mayHaveAlias(version protocol.Version) bool {
+	return t.metadata.isExtended && isInherited(t.ledger, version)
 }
 
 // IsOtherContent reports whether label may be from another timeline than listed, which has the same version.
@@ -21,19 +25,19 @@ func (s *State) IsOtherContent(label, listed protocol.Label) bool {
 }
 
 // assignAlias returns label with the version under which known lists its content, or would list it.
-func (s *State) assignAlias(label protocol.Label, known source) protocol.Label {
+func (t *versionTable) assignAlias(label protocol.Label, known source) protocol.Label {
 	listed := findVersion(known.versions, label.Version)
-	if listed != nil && s.IsOtherContent(label, listed.Record.Label) || listed == nil && findVersion(known.versions, label.GetAlias()) != nil {
+	if listed != nil && listed.Record.Label.Digest != label.Digest && t.mayHaveAlias(label.Version) || listed == nil && findVersion(known.versions, label.GetAlias()) != nil {
 		label.Version = label.GetAlias()
 	}
 	return label
 }
 
-func (s *State) resolveLabel(label protocol.Label) protocol.Label {
-	if !s.MayHaveAlias(label.Version) {
+func (t *versionTable) resolveLabel(label protocol.Label) protocol.Label {
+	if !t.mayHaveAlias(label.Version) {
 		return label
 	}
-	return s.assignAlias(label, s.getSource(label.Object))
+	return t.assignAlias(label, t.getSource(label.Object))
 }
 
 // ResolveCopyAliases returns copies with the versions under which the ledger lists their contents. It does not modify copies.
@@ -45,7 +49,7 @@ func (s *State) ResolveCopyAliases(copies []protocol.CopyRef, digests protocol.C
 	resolved := slices.Clone(copies)
 	for index, ref := range copies {
 		if digest, isKnown := digests.FindDigest(index); isKnown {
-			resolved[index].Version = s.resolveLabel(protocol.Label{Object: ref.Object, Version: ref.Version, Digest: digest}).Version
+			resolved[index].Version = s.versions.resolveLabel(protocol.Label{Object: ref.Object, Version: ref.Version, Digest: digest}).Version
 		}
 	}
 	return resolved
@@ -53,13 +57,13 @@ func (s *State) ResolveCopyAliases(copies []protocol.CopyRef, digests protocol.C
 
 // ResolveRescueAliases is ResolveCopyAliases for a valid command.
 func (s *State) ResolveRescueAliases(command *protocol.PrepareHandoff) *protocol.PrepareHandoff {
-	if len(command.Labels) == 0 {
+	if s == nil || len(command.Labels) == 0 {
 		return command
 	}
 	resolved := *command
 	resolved.Copies, resolved.Labels = slices.Clone(command.Copies), slices.Clone(command.Labels)
 	for index, label := range command.Labels {
-		resolved.Labels[index] = s.resolveLabel(label)
+		resolved.Labels[index] = s.versions.resolveLabel(label)
 		resolved.Copies[index] = resolved.Labels[index].GetRef()
 	}
 	return &resolved

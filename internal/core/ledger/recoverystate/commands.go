@@ -20,9 +20,9 @@ func (s *State) ApplyCommand(command protocol.Message, now protocol.Timestamp) p
 	case *protocol.RecordProgress:
 		return s.recordProgress(command)
 	case *protocol.MergeSurvivor:
-		return s.mergePage(command, s.mergeVersions)
+		return s.mergePage(command, func(merged *metadata) { s.versions.mergeVersions(command, merged, s.isAwaited(command.Witness)) })
 	case *protocol.DiscardVersions:
-		return s.discardVersions(command)
+		return s.versions.discardVersions(command)
 	case *protocol.FinishRecovery:
 		return s.finishRecovery()
 	default:
@@ -43,11 +43,11 @@ func (s *State) CheckCommand(command protocol.Command) *protocol.Error {
 			refusal = protocol.NewError(protocol.CodeInvalid, "group %d is closed or keeps no versions, expected an open, rebuilt group", group)
 		}
 	case *protocol.Adopt:
-		refusal = s.checkGeneration(command, command.Generation)
+		refusal = s.ledger.checkGeneration(command, command.Generation)
 	case *protocol.RecordProgress:
-		refusal = s.checkGeneration(command, command.Generation)
+		refusal = s.ledger.checkGeneration(command, command.Generation)
 	case *protocol.FinishRecovery:
-		refusal = s.checkGeneration(command, command.Generation)
+		refusal = s.ledger.checkGeneration(command, command.Generation)
 		if refusal == nil && s.progress.isClosed { // The caller could read no header, so the adopted objects would stay nameless.
 			refusal = protocol.NewError(protocol.CodeInvalid, "group %d is closed, expected RecordProgress to open it before FinishRecovery", group)
 		}
@@ -57,13 +57,13 @@ func (s *State) CheckCommand(command protocol.Command) *protocol.Error {
 
 // checkGeneration refuses a command that was prepared for another generation.
 // An earlier listing may lack copies that were made since, and name copies that were wiped since.
-func (s *State) checkGeneration(command protocol.Command, expected protocol.Generation) *protocol.Error {
-	switch actual := s.getGeneration(); {
+func (l *Ledger) checkGeneration(command protocol.Command, expected protocol.Generation) *protocol.Error {
+	switch actual := l.getGeneration(); {
 	case expected == 0:
 		return protocol.NewError(protocol.CodeInvalid, "%s names generation 0, expected that of a recovery", protocol.GetMessageName(command))
 	case expected != actual:
 		return protocol.NewError(protocol.CodeSuperseded,
-			"group %d is in generation %d, but the copies were listed for generation %d, so run the recovery again", s.ledger.GetRoute().Group, actual, expected)
+			"group %d is in generation %d, but the copies were listed for generation %d, so run the recovery again", l.GetRoute().Group, actual, expected)
 	default:
 		return nil
 	}
@@ -72,7 +72,7 @@ func (s *State) checkGeneration(command protocol.Command, expected protocol.Gene
 func (s *State) adoptCopies(command *protocol.Adopt, now protocol.Timestamp) protocol.Message {
 	// A fork changes the state of other versions too, so it is assumed before any label is added.
 	for index, origin := range command.Origins[:min(len(command.Origins), len(command.Labels))] {
-		if s.RequiresForkAssumption(command.Holder, s.resolveLabel(command.Labels[index]).GetRef(), origin) {
+		if s.RequiresForkAssumption(command.Holder, s.versions.resolveLabel(command.Labels[index]).GetRef(), origin) {
 			s.AssumeFork()
 		}
 	}
@@ -81,27 +81,27 @@ func (s *State) adoptCopies(command *protocol.Adopt, now protocol.Timestamp) pro
 		damage = protocol.CodeUnrecovered
 	}
 	for _, label := range command.Labels {
-		outcome.Codes = append(outcome.Codes, s.adoptCopy(s.resolveLabel(label), damage, protocol.EpochRecord{Holder: command.Holder, CommittedAt: now}))
+		outcome.Codes = append(outcome.Codes, s.adoptCopy(s.versions.resolveLabel(label), damage, protocol.EpochRecord{Holder: command.Holder, CommittedAt: now}))
 	}
 	return outcome
 }
 
 func (s *State) adoptCopy(label protocol.Label, damage protocol.Code, commit protocol.EpochRecord) protocol.Code {
-	listed := s.findListedVersion(label.Object, label.Version)
+	listed := s.versions.findListedVersion(label.Object, label.Version)
 	isUnread := listed == nil || listed.Record.Damage == protocol.CodeUnrecovered
 	switch {
-	case listed != nil && s.metadata.isExtended && listed.Record.Label.Digest != label.Digest:
+	case listed != nil && s.versions.metadata.isExtended && listed.Record.Label.Digest != label.Digest:
 		// No store has created this copy. A handoff would verify it against its own digest, and then wipe the true one.
 		return protocol.CodeSuperseded
 	case !isUnread && listed.Record.Label == label && listed.Verdict != protocol.VersionObsolete:
 		return protocol.CodeAlreadyApplied
-	case isInherited(s, label.Transfer):
+	case isInherited(s.ledger, label.Transfer):
 		return s.addCopy(label, damage, commit)
-	case isUnread && isInherited(s, label.Version) && protocol.Position(label.Transfer) < s.ledger.GetApplied():
+	case isUnread && isInherited(s.ledger, label.Version) && protocol.Position(label.Transfer) < s.ledger.GetApplied():
 		// An evacuation wrote this copy and has not committed, so nobody has verified it.
 		code := s.addCopy(label, damage, commit)
 		if code == protocol.CodeOK {
-			s.metadata.undecided[protocol.CopyRef{Object: label.Object, Transfer: label.Transfer}] = true
+			s.versions.metadata.undecided[protocol.CopyRef{Object: label.Object, Transfer: label.Transfer}] = true
 		}
 		return code
 	default:
@@ -128,12 +128,12 @@ func (s *State) recordProgress(command *protocol.RecordProgress) protocol.Messag
 	return s.GetProgress()
 }
 
-func (s *State) discardVersions(command *protocol.DiscardVersions) protocol.Message {
+func (t *versionTable) discardVersions(command *protocol.DiscardVersions) protocol.Message {
 	codes := slices.Repeat([]protocol.Code{protocol.CodeNotFound}, len(command.Versions))
 	for index, ref := range command.Versions {
-		if known := findVersion(s.quarantined[ref.Object], ref.Version); known != nil {
+		if known := findVersion(t.quarantined[ref.Object], ref.Version); known != nil {
 			codes[index], known.Verdict = protocol.CodeOK, protocol.VersionObsolete
-			s.ledger.RecordOutcome()
+			t.ledger.RecordOutcome()
 		}
 	}
 	return &protocol.Outcome{Codes: codes}
@@ -143,9 +143,9 @@ func (s *State) discardVersions(command *protocol.DiscardVersions) protocol.Mess
 func (s *State) finishRecovery() protocol.Message {
 	if s.phase == phaseRunning {
 		s.phase, s.progress, s.merge = phaseFinished, progress{}, mergeProgress{}
-		s.metadata.withheldBelow = getFirstVersion(s.getGeneration())
-		clear(s.metadata.uncommitted)
-		s.quarantined.updateVersions(func(known *protocol.KnownVersion) { known.Verdict = max(known.Verdict, protocol.VersionWithheld) })
+		s.versions.metadata.withheldBelow = getFirstVersion(s.ledger.getGeneration())
+		clear(s.versions.metadata.uncommitted)
+		s.versions.quarantined.updateVersions(func(known *protocol.KnownVersion) { known.Verdict = max(known.Verdict, protocol.VersionWithheld) })
 	}
 	return &protocol.Done{}
 }

@@ -10,20 +10,20 @@ import "custody/internal/protocol"
 // so a missing record only withholds each inherited version.
 func (s *State) AssumeFork() {
 	if s != nil {
-		s.metadata.uncomparedBelow = getFirstVersion(s.getGeneration())
+		s.versions.metadata.uncomparedBelow = getFirstVersion(s.ledger.getGeneration())
 	}
 }
 
 // mergeTimeline retains the timeline of each generation's freshest log, which has every command that any source replica
 // of that timeline has applied. If it lacks a command that the other side has applied, the generation has forked.
-func (s *State) mergeTimeline(page *protocol.MergeSurvivor) {
-	isPageFresher := func(generation protocol.Generation) bool { return s.metadata.isPageFresher(page, generation) }
+func (t *versionTable) mergeTimeline(page *protocol.MergeSurvivor) {
+	isPageFresher := func(generation protocol.Generation) bool { return t.metadata.isPageFresher(page, generation) }
 	var appliedCommands []protocol.HistoryPoint // Of the logs that are not retained.
 	for _, pageLog := range page.Logs {
 		generation := pageLog.Applied.GetGeneration()
-		freshest, other, otherApplied := s.ledger.Timeline.GetSpans(), page.HistorySpanEnds, pageLog.Applied
+		freshest, other, otherApplied := t.ledger.Timeline.GetSpans(), page.HistorySpanEnds, pageLog.Applied
 		if isPageFresher(generation) {
-			freshest, other, otherApplied = other, freshest, findLog(s.metadata.logs, generation).Applied
+			freshest, other, otherApplied = other, freshest, findLog(t.metadata.logs, generation).Applied
 		}
 		for _, end := range other {
 			if end.Position.GetGeneration() != generation || end.Position > otherApplied {
@@ -31,13 +31,13 @@ func (s *State) mergeTimeline(page *protocol.MergeSurvivor) {
 			}
 			appliedCommands = append(appliedCommands, end)
 			if freshest.Contradicts(end) {
-				s.metadata.assumeForkIn(generation)
+				t.metadata.assumeForkIn(generation)
 			}
 		}
 	}
 	if len(page.HistorySpanEnds) > 0 && isLastPage(page) {
-		s.ledger.Timeline.InheritSpans(page.HistorySpanEnds, isPageFresher)
-		s.ledger.Timeline.SplitSpans(appliedCommands...)
+		t.ledger.Timeline.InheritSpans(page.HistorySpanEnds, isPageFresher)
+		t.ledger.Timeline.SplitSpans(appliedCommands...)
 	}
 }
 
@@ -48,18 +48,18 @@ func (s *State) RequiresForkAssumption(holder protocol.PeerID, ref protocol.Copy
 	if !s.HasExtendedMetadata() || origin.History == 0 || s.ledger.Timeline.GetHistoryID(origin.Position) == origin.History {
 		return false
 	}
-	known := s.getSource(ref.Object)
+	known := s.versions.getSource(ref.Object)
 	withoutFork := known.classifyVersion(ref.Object, ref.Version)
-	known.uncomparedBelow = getFirstVersion(s.getGeneration())
-	return known.classifyVersion(ref.Object, ref.Version) < withoutFork && (!s.isUnidentifiedEntry(origin.Position) || !s.ledger.HasCommittedCopy(holder, ref))
+	known.uncomparedBelow = getFirstVersion(s.ledger.getGeneration())
+	return known.classifyVersion(ref.Object, ref.Version) < withoutFork && (!s.versions.isUnidentifiedEntry(origin.Position) || !s.ledger.HasCommittedCopy(holder, ref))
 }
 
 // isUnidentifiedEntry reports whether a source replica has applied position, but the ledger lacks its HistoryID.
-func (s *State) isUnidentifiedEntry(position protocol.Position) bool {
-	return position <= findLog(s.metadata.logs, position.GetGeneration()).Applied && s.ledger.Timeline.GetHistoryID(position) == 0
+func (t *versionTable) isUnidentifiedEntry(position protocol.Position) bool {
+	return position <= findLog(t.metadata.logs, position.GetGeneration()).Applied && t.ledger.Timeline.GetHistoryID(position) == 0
 }
 
 // NeedsUnconfirmedWipe reports whether RequiresForkAssumption may need the unconfirmed wipe of ref, because a listing of holder may still offer that copy.
 func (s *State) NeedsUnconfirmedWipe(holder protocol.PeerID, ref protocol.CopyRef) bool {
-	return s.IsUnasked(holder) && s.isUnidentifiedEntry(protocol.Position(ref.Transfer))
+	return s.IsUnasked(holder) && s.versions.isUnidentifiedEntry(protocol.Position(ref.Transfer))
 }

@@ -11,9 +11,9 @@ import (
 // This fork detector compares the retained outcomes of two source replicas. On one timeline, both have the same write at each position that both have applied.
 
 // listWriteHistories returns protocol.MergeSurvivor.Histories.
-func (s *State) listWriteHistories() (histories []protocol.WriteHistory) {
-	for _, log := range s.metadata.logs {
-		histories = append(histories, describeWrites(s.ledger.Requests, log.Applied))
+func (t *versionTable) listWriteHistories() (histories []protocol.WriteHistory) {
+	for _, log := range t.metadata.logs {
+		histories = append(histories, describeWrites(t.ledger.Requests, log.Applied))
 	}
 	return histories
 }
@@ -33,12 +33,12 @@ func describeWrites(requests *outcomes.Window, applied protocol.Position) protoc
 }
 
 // compareGenerations starts with the latest generation, because two ledgers that agree in one have inherited the same earlier ones.
-func (s *State) compareGenerations(histories []protocol.WriteHistory) {
+func (t *versionTable) compareGenerations(histories []protocol.WriteHistory) {
 	isShared := false
 	for _, merged := range slices.SortedFunc(slices.Values(histories), func(left, right protocol.WriteHistory) int { return cmp.Compare(right.Applied, left.Applied) }) {
-		own := describeWrites(s.ledger.Requests, findLog(s.metadata.logs, merged.Applied.GetGeneration()).Applied)
+		own := describeWrites(t.ledger.Requests, findLog(t.metadata.logs, merged.Applied.GetGeneration()).Applied)
 		if own.Applied != 0 && merged.Applied != 0 {
-			isShared = s.metadata.compareWrites(own, merged, isShared)
+			isShared = t.metadata.compareWrites(own, merged, isShared)
 		}
 	}
 }

@@ -6,7 +6,7 @@ import "custody/internal/protocol"
 // This file replays them. A leader proposes no command of a recovery in such a generation before upgradeState has applied.
 
 // HasQuarantine reports whether the group lists the versions that it does not serve.
-func (s *State) HasQuarantine() bool { return s != nil && s.quarantined != nil }
+func (s *State) HasQuarantine() bool { return s != nil && s.versions.quarantined != nil }
 
 // NeedsUpgrade reports whether the group has metadata, but no quarantine yet.
 func (s *State) NeedsUpgrade() bool {
@@ -25,12 +25,12 @@ func (s *State) upgradeState() {
 	if !s.NeedsUpgrade() {
 		return
 	}
-	s.quarantined = versionsByObject{}
+	s.versions.quarantined = versionsByObject{}
 	if s.phase == phaseFinished {
-		s.metadata.withheldBelow = getFirstVersion(s.getGeneration())
+		s.versions.metadata.withheldBelow = getFirstVersion(s.ledger.getGeneration())
 	}
 	for current := range s.ledger.Records.IterateObjects(protocol.ObjectID{}) {
-		s.metadata.raiseTombstone(current.Label.Object, 0, s.metadata.getLegacyLimits(s.ledger.GetApplied(), current.Label))
+		s.versions.metadata.raiseTombstone(current.Label.Object, 0, s.versions.metadata.getLegacyLimits(s.ledger.GetApplied(), current.Label))
 	}
 }
 
@@ -52,7 +52,7 @@ func (s *State) replayLegacyCommand(command protocol.Message, now protocol.Times
 		}
 		return outcome
 	case *protocol.MergeSurvivor:
-		return s.mergePage(command, s.replayMerge)
+		return s.mergePage(command, func(merged *metadata) { s.versions.replayMerge(command, merged) })
 	case *protocol.FinishRecovery:
 		s.replayFinish(command)
 		return &protocol.Done{}
@@ -64,7 +64,7 @@ func (s *State) replayLegacyCommand(command protocol.Message, now protocol.Times
 func (s *State) replayAdoption(label protocol.Label, command *protocol.Adopt, now protocol.Timestamp) protocol.Code {
 	table := s.ledger.Records
 	target := table.FindObject(label.Object)
-	isAdoptable := s.IsRunning() && !s.metadata.isDecided(label.Object, label.Transfer) && label.Version >= s.metadata.tombstones[label.Object].MinVersion
+	isAdoptable := s.IsRunning() && !s.versions.metadata.isDecided(label.Object, label.Transfer) && label.Version >= s.versions.metadata.tombstones[label.Object].MinVersion
 	switch {
 	case target == nil:
 	case target.Label.Version == label.Version:
@@ -72,7 +72,7 @@ func (s *State) replayAdoption(label protocol.Label, command *protocol.Adopt, no
 	default:
 		isAdoptable = isAdoptable && label.Version > target.Label.Version && !s.IsAwaitingWitness()
 	}
-	if !isAdoptable || !isInherited(s, label.Transfer) {
+	if !isAdoptable || !isInherited(s.ledger, label.Transfer) {
 		return protocol.CodeSuperseded
 	}
 	s.merge.interrupt()
@@ -89,27 +89,27 @@ func (s *State) replayAdoption(label protocol.Label, command *protocol.Adopt, no
 	return protocol.CodeOK
 }
 
-func (s *State) replayMerge(page *protocol.MergeSurvivor, merged *metadata) {
+func (t *versionTable) replayMerge(page *protocol.MergeSurvivor, merged *metadata) {
 	hasEnded := func(known metadata, label protocol.Label) bool {
 		return source{metadata: known}.classifyVersion(label.Object, label.Version) == protocol.VersionObsolete
 	}
 	versions, isRemoved := listPageVersions(page), map[protocol.ObjectID]bool{}
-	for _, id := range s.listRecordedIDs(page) {
-		if current := s.ledger.Records.FindObject(id); findVersion(versions[id], current.Label.Version) == nil && hasEnded(*merged, current.Label) {
-			s.replaceRecord(current, nil)
+	for _, id := range t.listRecordedIDs(page) {
+		if current := t.ledger.Records.FindObject(id); findVersion(versions[id], current.Label.Version) == nil && hasEnded(*merged, current.Label) {
+			t.replaceRecord(current, nil)
 			isRemoved[id] = true
 		}
 	}
 	for _, known := range page.Objects {
 		label := known.Record.Label
-		current := s.ledger.Records.FindObject(label.Object)
-		isNewer := (current == nil || label.Version > current.Label.Version) && !hasEnded(s.metadata, label)
+		current := t.ledger.Records.FindObject(label.Object)
+		isNewer := (current == nil || label.Version > current.Label.Version) && !hasEnded(t.metadata, label)
 		if current != nil && current.Label.Version == label.Version {
 			isNewer = current.Damage == protocol.CodeUnrecovered && label.Transfer >= current.Label.Transfer
 		}
 		if label.Version != 0 && (isRemoved[label.Object] || isNewer) {
 			known.Record.Damage = protocol.CodeUnrecovered
-			s.replaceRecord(current, &known.Record)
+			t.replaceRecord(current, &known.Record)
 		}
 	}
 }
@@ -117,12 +117,12 @@ func (s *State) replayMerge(page *protocol.MergeSurvivor, merged *metadata) {
 func (s *State) replayFinish(command *protocol.FinishRecovery) {
 	switch {
 	case !command.RetainsEvidence:
-		*s = State{ledger: s.ledger}
+		*s = *New(*s.ledger)
 	case s.IsRunning():
-		*s = State{ledger: s.ledger, phase: phaseFinished, metadata: s.metadata}
+		s.phase, s.progress, s.merge = phaseFinished, progress{}, mergeProgress{}
 		for current := range s.ledger.Records.IterateObjects(protocol.ObjectID{}) {
-			if id := current.Label.Object; !isInherited(s, current.Label.Version) {
-				s.metadata.tombstones[id] = protocol.Tombstone{Object: id, MinVersion: getFirstVersion(s.getGeneration())}
+			if id := current.Label.Object; !isInherited(s.ledger, current.Label.Version) {
+				s.versions.metadata.tombstones[id] = protocol.Tombstone{Object: id, MinVersion: getFirstVersion(s.ledger.getGeneration())}
 			}
 		}
 	}

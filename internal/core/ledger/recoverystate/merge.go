@@ -35,19 +35,19 @@ func (m *metadata) isSameWitness(left, right protocol.Member) bool {
 func (s *State) releaseWitnesses(released ...protocol.Member) {
 	for _, witness := range released {
 		s.merge.awaitedWitnesses = slices.DeleteFunc(slices.Clone(s.merge.awaitedWitnesses), func(member protocol.Member) bool {
-			return s.metadata.isSameWitness(member, witness)
+			return s.versions.metadata.isSameWitness(member, witness)
 		})
 	}
 }
 
 func (s *State) isAwaited(witness protocol.Member) bool {
-	return slices.ContainsFunc(s.merge.awaitedWitnesses, func(member protocol.Member) bool { return s.metadata.isSameWitness(member, witness) })
+	return slices.ContainsFunc(s.merge.awaitedWitnesses, func(member protocol.Member) bool { return s.versions.metadata.isSameWitness(member, witness) })
 }
 
 // checkMerge accepts a ledger that is not awaited only while the group is closed, because it could end a version
 // that an open group has served, and only if no finished recovery has superseded it.
 func (s *State) checkMerge(page *protocol.MergeSurvivor) *protocol.Error {
-	if s.isAwaited(page.Witness) || s.metadata.isExtended && s.progress.isClosed && protocol.Version(getLastHorizon(page)) >= s.metadata.withheldBelow {
+	if s.isAwaited(page.Witness) || s.versions.metadata.isExtended && s.progress.isClosed && protocol.Version(getLastHorizon(page)) >= s.versions.metadata.withheldBelow {
 		return nil
 	}
 	return protocol.NewError(protocol.CodeNotFound, "replica %d of peer %s is not awaited", page.Witness.Replica, page.Witness.Peer)
@@ -58,7 +58,7 @@ func getLastHorizon(page *protocol.MergeSurvivor) protocol.Position {
 }
 
 // mergePage applies one page. mergeObjects decides the versions in its range, before the page's metadata joins that of the ledger.
-func (s *State) mergePage(page *protocol.MergeSurvivor, mergeObjects func(*protocol.MergeSurvivor, *metadata)) protocol.Message {
+func (s *State) mergePage(page *protocol.MergeSurvivor, mergeObjects func(merged *metadata)) protocol.Message {
 	if refusal := s.checkMerge(page); refusal != nil {
 		return refusal
 	}
@@ -67,18 +67,18 @@ func (s *State) mergePage(page *protocol.MergeSurvivor, mergeObjects func(*proto
 		return protocol.NewError(protocol.CodeSuperseded, "the merge of replica %d was interrupted before object %s", page.Witness.Replica, page.Start)
 	}
 	s.merge.replica, s.merge.cursor = page.Witness.Replica, page.End
-	own, merged := &s.metadata, readPageMetadata(page)
+	own, merged := &s.versions.metadata, readPageMetadata(page)
 	if own.isExtended {
-		s.compareGenerations(page.Histories)
+		s.versions.compareGenerations(page.Histories)
 		s.ledger.Requests.MergeOutcomes(page.Outcomes)
 		s.ledger.Keys.MergeOutcomes(page.KeyOutcomes)
-		s.mergeTimeline(page)
+		s.versions.mergeTimeline(page)
 		own.mergeUncommittedVersions(page)
 		// A fork that either side knows of limits what the missing records of both prove.
 		own.forks, own.uncomparedBelow = uniteSorted(own.forks, page.Forks), max(own.uncomparedBelow, page.UncomparedBelow)
 		merged.logs, merged.forks, merged.uncomparedBelow = page.Logs, own.forks, own.uncomparedBelow
 	}
-	mergeObjects(page, &merged)
+	mergeObjects(&merged)
 	own.mergeExceptions(page, &merged)
 	// The remaining metadata applies to every object, so it is valid only once all their exceptions have arrived.
 	if isLastPage(page) {
@@ -95,12 +95,12 @@ func (s *State) mergePage(page *protocol.MergeSurvivor, mergeObjects func(*proto
 }
 
 // mergeVersions adds the witness as a source of each object in the range of page that either ledger lists.
-func (s *State) mergeVersions(page *protocol.MergeSurvivor, merged *metadata) {
+func (t *versionTable) mergeVersions(page *protocol.MergeSurvivor, merged *metadata, isAwaited bool) {
 	versions, lastHorizon := listPageVersions(page), getLastHorizon(page)
 	// A witness that is not awaited may have missed the replaced generation.
-	firstProven := s.metadata.unprovenBelow
-	if !s.isAwaited(page.Witness) {
-		firstProven = max(firstProven, getFirstVersion(s.metadata.replaced))
+	firstProven := t.metadata.unprovenBelow
+	if !isAwaited {
+		firstProven = max(firstProven, getFirstVersion(t.metadata.replaced))
 	}
 	if protocol.Version(lastHorizon) < firstProven {
 		merged.withholdObsoleteVersions(firstProven, versions)
@@ -110,40 +110,40 @@ func (s *State) mergeVersions(page *protocol.MergeSurvivor, merged *metadata) {
 			merged.raiseTombstone(label.Object, 0, merged.getLegacyLimits(lastHorizon, label))
 		}
 	}
-	ids := slices.AppendSeq(s.listRecordedIDs(page), maps.Keys(versions))
-	for id := range s.quarantined {
+	ids := slices.AppendSeq(t.listRecordedIDs(page), maps.Keys(versions))
+	for id := range t.quarantined {
 		if isInPage(page, id) {
 			ids = append(ids, id)
 		}
 	}
 	slices.SortFunc(ids, compareObjectIDs)
 	for _, id := range slices.Compact(ids) {
-		own, added := s.getSource(id), source{*merged, versions[id]}
+		own, added := t.getSource(id), source{*merged, versions[id]}
 		for index := range added.versions {
-			added.versions[index].Record.Label = s.assignAlias(added.versions[index].Record.Label, own)
+			added.versions[index].Record.Label = t.assignAlias(added.versions[index].Record.Label, own)
 		}
 		detectContradictions(own, added)
-		s.addSource(id, added)
-		if s.metadata.isExtended && !isLastPage(page) {
-			s.listEndedVersions(id, own.versions)
+		t.addSource(id, added)
+		if t.metadata.isExtended && !isLastPage(page) {
+			t.listEndedVersions(id, own.versions)
 		}
 	}
 }
 
 // listEndedVersions lists those of previous that a page has removed as obsolete. The metadata that shows this arrives
 // only with the last page, and until then a late Adopt could record a copy of them that a handoff has replaced.
-func (s *State) listEndedVersions(id protocol.ObjectID, previous []protocol.KnownVersion) {
-	remaining := s.getSource(id).versions
+func (t *versionTable) listEndedVersions(id protocol.ObjectID, previous []protocol.KnownVersion) {
+	remaining := t.getSource(id).versions
 	for _, known := range previous {
 		if findVersion(remaining, known.Record.Label.Version) == nil {
 			known.Verdict = protocol.VersionObsolete
-			s.addSource(id, source{versions: []protocol.KnownVersion{known}})
+			t.addSource(id, source{versions: []protocol.KnownVersion{known}})
 		}
 	}
 }
 
-func (s *State) listRecordedIDs(page *protocol.MergeSurvivor) (ids []protocol.ObjectID) {
-	for current := range s.ledger.Records.IterateObjects(page.Start) {
+func (t *versionTable) listRecordedIDs(page *protocol.MergeSurvivor) (ids []protocol.ObjectID) {
+	for current := range t.ledger.Records.IterateObjects(page.Start) {
 		if !isInPage(page, current.Label.Object) {
 			break
 		}

@@ -20,17 +20,17 @@ func isInPage(page *protocol.MergeSurvivor, id protocol.ObjectID) bool {
 
 // CreateMergePages returns the commands that merge the ledger of witness, which has just begun a generation, into another that has.
 func (s *State) CreateMergePages(witness protocol.Member, format protocol.FormatVersion) []*protocol.MergeSurvivor {
-	known := &s.metadata
+	known := &s.versions.metadata
 	template := protocol.MergeSurvivor{
 		Witness: witness, RecoveryBase: known.base, RecoveryHorizons: known.horizons,
 		WithheldBelow: known.withheldBelow, UnprovenBelow: known.unprovenBelow, KeepsVersions: true,
 		Logs: known.logs, Forks: known.forks, UncomparedBelow: known.uncomparedBelow, Format: format,
 	}
 	first := new(template)
-	first.Histories, first.HistorySpanEnds = s.listWriteHistories(), s.ledger.Timeline.GetSpans()
+	first.Histories, first.HistorySpanEnds = s.versions.listWriteHistories(), s.ledger.Timeline.GetSpans()
 	builder := mergePageBuilder{template: template, pages: []*protocol.MergeSurvivor{first}}
 	// End cannot be zero before the last page. The outcomes therefore follow the object with ID zero, in pages whose range is empty.
-	objects, secondID := s.listPageObjects(), protocol.ObjectID{len(protocol.ObjectID{}) - 1: 1}
+	objects, secondID := s.versions.listPageObjects(), protocol.ObjectID{len(protocol.ObjectID{}) - 1: 1}
 	if len(objects) > 0 && objects[0].Record.Label.Object.IsLess(secondID) {
 		first.Objects, objects = []protocol.SurvivorObject{*objects[0]}, objects[1:]
 	}
@@ -69,7 +69,7 @@ func (b *mergePageBuilder) reserveSpace(nextID protocol.ObjectID, size int) *pro
 }
 
 // listPageObjects returns every object that the ledger lists or its metadata names, in ID order.
-func (s *State) listPageObjects() (sorted []*protocol.SurvivorObject) {
+func (t *versionTable) listPageObjects() (sorted []*protocol.SurvivorObject) {
 	objects := map[protocol.ObjectID]*protocol.SurvivorObject{}
 	getObject := func(id protocol.ObjectID) *protocol.SurvivorObject {
 		if objects[id] == nil {
@@ -77,20 +77,20 @@ func (s *State) listPageObjects() (sorted []*protocol.SurvivorObject) {
 		}
 		return objects[id]
 	}
-	for current := range s.ledger.Records.IterateObjects(protocol.ObjectID{}) {
-		getObject(current.Label.Object).Record = s.ledger.Records.BuildRecord(current)
+	for current := range t.ledger.Records.IterateObjects(protocol.ObjectID{}) {
+		getObject(current.Label.Object).Record = t.ledger.Records.BuildRecord(current)
 	}
-	for id, versions := range s.quarantined {
+	for id, versions := range t.quarantined {
 		getObject(id).KeptVersions = versions
 	}
-	for id, tombstone := range s.metadata.tombstones {
+	for id, tombstone := range t.metadata.tombstones {
 		getObject(id).MinVersion, getObject(id).Limits = tombstone.MinVersion, tombstone.Limits
 	}
-	for _, ref := range listSortedRefs(s.metadata.undecided) {
+	for _, ref := range listSortedRefs(t.metadata.undecided) {
 		object := getObject(ref.Object)
 		object.UndecidedTransfers = append(object.UndecidedTransfers, ref.Transfer)
 	}
-	for _, ref := range listSortedRefs(s.metadata.uncommitted) {
+	for _, ref := range listSortedRefs(t.metadata.uncommitted) {
 		object := getObject(ref.Object)
 		object.DoubtedVersions = append(object.DoubtedVersions, ref.Version)
 	}

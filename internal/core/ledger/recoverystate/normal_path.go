@@ -22,18 +22,17 @@ func (s *State) isUnrecovered(id protocol.ObjectID, current *records.Object) boo
 	case current != nil:
 		return current.Damage == protocol.CodeUnrecovered
 	default: // An object that was deleted in an earlier generation may have been stored again in its lost entries.
-		return s.MayLackRecords() && isInherited(s, s.metadata.tombstones[id].MinVersion)
+		return s.MayLackRecords() && isInherited(s.ledger, s.versions.metadata.tombstones[id].MinVersion)
 	}
 }
 
 // IsVersionUndecided reports whether a quarantined copy may be an acknowledged store that has created an object, or replaced its recorded version.
 func (s *State) IsVersionUndecided(id protocol.ObjectID) bool {
-	forked := s.findForkedVersion(id)
-	if forked == 0 {
+	if !s.hasForkedVersion(id) {
 		return false
 	}
 	recorded, _ := s.ledger.Records.FindRecordedCopy(id)
-	return recorded.Version < forked
+	return recorded.Version < s.versions.findForkedVersion(id)
 }
 
 // CountUndecidedObjects returns the number of objects for which IsVersionUndecided holds.
@@ -41,7 +40,7 @@ func (s *State) CountUndecidedObjects() (count int) {
 	if s == nil {
 		return 0
 	}
-	for id := range s.quarantined {
+	for id := range s.versions.quarantined {
 		if s.IsVersionUndecided(id) {
 			count++
 		}
@@ -82,15 +81,15 @@ func (s *State) AdjustPrecondition(id protocol.ObjectID, current *records.Object
 // RecordOverwrite ends the inherited versions of an object whose record, with the label replaced, is overwritten or deleted.
 // A create ends none. Nor does its replacement if the group confirms absences, because the client may have taken the name for unused.
 func (s *State) RecordOverwrite(replaced protocol.Label) {
-	if s != nil && (s.HasQuarantine() || s.phase == phaseFinished) && (isInherited(s, replaced.Version) || s.MayLackRecords()) {
-		s.addTombstone(replaced.Object, getFirstVersion(s.getGeneration()))
+	if s != nil && (s.HasQuarantine() || s.phase == phaseFinished) && (isInherited(s.ledger, replaced.Version) || s.MayLackRecords()) {
+		s.versions.addTombstone(replaced.Object, getFirstVersion(s.ledger.getGeneration()))
 	}
 }
 
 // GetAbsentDeleteCode returns the result of a delete whose precondition holds, and whose object has no record.
 func (s *State) GetAbsentDeleteCode(command *protocol.Delete) protocol.Code {
 	switch {
-	case s.withholdsForkedVersion(command) && !s.MayLackRecords():
+	case command.WithholdsKeptVersions && s.hasForkedVersion(command.Object) && !s.MayLackRecords():
 		return protocol.CodeOK
 	case s == nil || !s.isUnrecovered(command.Object, nil):
 		return protocol.CodeNotFound
@@ -101,8 +100,8 @@ func (s *State) GetAbsentDeleteCode(command *protocol.Delete) protocol.Code {
 	}
 }
 
-func (s *State) withholdsForkedVersion(command *protocol.Delete) bool {
-	return command.WithholdsKeptVersions && s.findForkedVersion(command.Object) != 0
+func (s *State) hasForkedVersion(id protocol.ObjectID) bool {
+	return s != nil && s.versions.findForkedVersion(id) != 0
 }
 
 // RecordDelete follows a successful delete. deleted is the label of the removed record, or nil.
@@ -112,15 +111,15 @@ func (s *State) RecordDelete(command *protocol.Delete, deleted *protocol.Label, 
 		return
 	}
 	// The client may have created the object and known of no earlier version, so such a version is only withheld.
-	withholdsInherited := s.progress.confirmsAbsence || s.withholdsForkedVersion(command)
+	withholdsInherited := s.progress.confirmsAbsence || command.WithholdsKeptVersions && s.hasForkedVersion(command.Object)
 	if s.MayLackRecords() {
-		s.addTombstone(command.Object, nextVersion)
+		s.versions.addTombstone(command.Object, nextVersion)
 	}
 	if deleted != nil {
 		s.RecordOverwrite(*deleted)
 	}
 	if withholdsInherited {
-		s.WithholdVersions(command.Object, getFirstVersion(s.getGeneration()))
+		s.WithholdVersions(command.Object, getFirstVersion(s.ledger.getGeneration()))
 	}
 }
 
@@ -129,24 +128,24 @@ const EpochsPerGeneration = 1_000_000_000
 
 // GetNextEpoch returns the successor of an object's epoch, whose copy has the given transfer.
 func (s *State) GetNextEpoch(epoch uint64, transfer protocol.TransferID) uint64 {
-	if s.HasExtendedMetadata() && isInherited(s, transfer) {
-		epoch = max(epoch, uint64(s.getGeneration())*EpochsPerGeneration)
+	if s.HasExtendedMetadata() && isInherited(s.ledger, transfer) {
+		epoch = max(epoch, uint64(s.ledger.getGeneration())*EpochsPerGeneration)
 	}
 	return epoch + 1
 }
 
 // IsUnverified reports whether a copy was adopted, so that no committed handoff of this generation has checked its digest.
 func (s *State) IsUnverified(label protocol.Label) bool {
-	return s != nil && (isInherited(s, label.Transfer) || s.metadata.undecided[protocol.CopyRef{Object: label.Object, Transfer: label.Transfer}])
+	return s != nil && (isInherited(s.ledger, label.Transfer) || s.versions.metadata.undecided[protocol.CopyRef{Object: label.Object, Transfer: label.Transfer}])
 }
 
 // IsQuarantined reports whether a copy must stay although its version is not the recorded one.
 // Only an inherited version can be, because a generation knows the outcome of each of its own stores.
 func (s *State) IsQuarantined(ref protocol.CopyRef, current *records.Object) bool {
-	if s == nil || s.phase == phaseWithoutMetadata || !isInherited(s, ref.Version) || current != nil && current.Label.Version == ref.Version {
+	if s == nil || s.phase == phaseWithoutMetadata || !isInherited(s.ledger, ref.Version) || current != nil && current.Label.Version == ref.Version {
 		return false
 	}
-	known := source{s.metadata, s.quarantined[ref.Object]}
+	known := source{s.versions.metadata, s.versions.quarantined[ref.Object]}
 	if s.NeedsUpgrade() && current != nil && ref.Version < known.getLegacyLimits(s.ledger.GetApplied(), current.Label).UnprovenBelow {
 		return ref.Version >= known.tombstones[ref.Object].MinVersion
 	}
@@ -162,12 +161,12 @@ func (s *State) IsQuarantined(ref protocol.CopyRef, current *records.Object) boo
 // AdjustCopyStatus takes the status of a copy that is neither current nor pending, which is spare or obsolete by the records alone.
 func (s *State) AdjustCopyStatus(ref protocol.CopyRef, current *records.Object, status protocol.CopyStatus) protocol.CopyStatus {
 	switch {
-	case status == protocol.CopyStatusSpare && s.IsRunning() && current.Damage == protocol.CodeUnrecovered && isInherited(s, ref.Transfer):
+	case status == protocol.CopyStatusSpare && s.IsRunning() && current.Damage == protocol.CodeUnrecovered && isInherited(s.ledger, ref.Transfer):
 		return protocol.CopyStatusUnadopted
 	case !s.IsQuarantined(ref, current):
 		return status
 	}
-	switch listed := findVersion(s.quarantined[ref.Object], ref.Version); {
+	switch listed := findVersion(s.versions.quarantined[ref.Object], ref.Version); {
 	case listed != nil && listed.Record.Damage != protocol.CodeOK && listed.Record.Damage != protocol.CodeUnrecovered:
 		return protocol.CopyStatusSpare
 	case listed == nil && s.phase == phaseRunning: // An Adopt may still make it current.
@@ -180,8 +179,8 @@ func (s *State) AdjustCopyStatus(ref protocol.CopyRef, current *records.Object, 
 // CommitQuarantinedCopy lists the copy that a handoff of a quarantined version has created and verified. It does nothing without a quarantine.
 func (s *State) CommitQuarantinedCopy(label protocol.Label, commit protocol.EpochRecord) {
 	if s.HasQuarantine() {
-		delete(s.metadata.undecided, protocol.CopyRef{Object: label.Object, Transfer: label.Transfer})
-		s.addCopy(s.resolveLabel(label), protocol.CodeOK, commit)
+		delete(s.versions.metadata.undecided, protocol.CopyRef{Object: label.Object, Transfer: label.Transfer})
+		s.addCopy(s.versions.resolveLabel(label), protocol.CodeOK, commit)
 	}
 }
 
@@ -190,7 +189,7 @@ func (s *State) RecordDamage(holder protocol.PeerID, ref protocol.CopyRef, damag
 	if s == nil {
 		return
 	}
-	if known := findVersion(s.quarantined[ref.Object], ref.Version); known != nil && known.Record.Label.Transfer == ref.Transfer && known.Record.GetHolder() == holder {
+	if known := findVersion(s.versions.quarantined[ref.Object], ref.Version); known != nil && known.Record.Label.Transfer == ref.Transfer && known.Record.GetHolder() == holder {
 		known.Record.Damage = damage
 	}
 }

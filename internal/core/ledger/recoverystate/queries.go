@@ -11,7 +11,7 @@ import (
 func (s *State) IsRunning() bool { return s != nil && s.phase == phaseRunning }
 
 // HasExtendedMetadata reports whether the generation compares timelines and lists aliases. Only one that an old release has started does not.
-func (s *State) HasExtendedMetadata() bool { return s != nil && s.metadata.isExtended }
+func (s *State) HasExtendedMetadata() bool { return s != nil && s.versions.metadata.isExtended }
 
 // IsAwaitingWitness reports whether a witness's ledger may still show that an adopted version has ended.
 func (s *State) IsAwaitingWitness() bool { return s != nil && len(s.merge.awaitedWitnesses) > 0 }
@@ -40,7 +40,7 @@ func (s *State) ListQuarantinedRecords() (records []protocol.Record) {
 	if s == nil {
 		return nil
 	}
-	for _, known := range s.quarantined.listVersions() {
+	for _, known := range s.versions.quarantined.listVersions() {
 		if known.Verdict != protocol.VersionObsolete {
 			records = append(records, known.Record)
 		}
@@ -53,7 +53,7 @@ func (s *State) FindQuarantinedCopy(id protocol.ObjectID, version protocol.Versi
 	if s == nil {
 		return listed, 0
 	}
-	if known := findVersion(s.quarantined[id], version); known != nil && known.Verdict != protocol.VersionObsolete {
+	if known := findVersion(s.versions.quarantined[id], version); known != nil && known.Verdict != protocol.VersionObsolete {
 		return known.Record.Label.GetRef(), known.Record.GetHolder()
 	}
 	return listed, 0
@@ -64,7 +64,7 @@ func (s *State) MayHoldUnservedCopy(holder protocol.PeerID) bool {
 	if s == nil {
 		return false
 	}
-	for _, versions := range s.quarantined {
+	for _, versions := range s.versions.quarantined {
 		for index := range versions {
 			if known := &versions[index]; known.Verdict != protocol.VersionObsolete && known.Record.GetHolder() == holder {
 				return true
@@ -81,7 +81,7 @@ const unmatchedVersion = math.MaxUint64
 
 // RefuseUndecidedItems returns items with a failing precondition on each object whose version is undecided. It does not modify items.
 func (s *State) RefuseUndecidedItems(items []protocol.StoreItem) []protocol.StoreItem {
-	if s == nil || len(s.quarantined) == 0 {
+	if s == nil || len(s.versions.quarantined) == 0 {
 		return items
 	}
 	items = slices.Clone(items)
@@ -95,7 +95,7 @@ func (s *State) RefuseUndecidedItems(items []protocol.StoreItem) []protocol.Stor
 
 // ExtendDelete returns the command that the leader proposes for request.
 func (s *State) ExtendDelete(request protocol.Delete) *protocol.Delete {
-	request.WithholdsKeptVersions = s.findForkedVersion(request.Object) != 0
+	request.WithholdsKeptVersions = s.hasForkedVersion(request.Object)
 	if s.IsVersionUndecided(request.Object) {
 		request.Precondition.Version = unmatchedVersion
 	}

@@ -57,13 +57,11 @@ const (
 
 // State is what a ledger knows about its earlier generations.
 type State struct {
-	ledger   Ledger
+	ledger   *Ledger
 	phase    phase
-	metadata metadata
-	// quarantined has the versions that decideVersions lists beside each record. It is nil until upgradeState has run.
-	quarantined versionsByObject
-	progress    progress
-	merge       mergeProgress
+	versions versionTable
+	progress progress
+	merge    mergeProgress
 }
 
 // progress is the sum of the RecordProgress commands of a running recovery.
@@ -79,18 +77,20 @@ type progress struct {
 }
 
 // New returns a state that knows nothing about earlier generations.
-func New(ledger Ledger) *State { return &State{ledger: ledger} }
+func New(ledger Ledger) *State {
+	return &State{ledger: &ledger, versions: versionTable{ledger: &ledger}}
+}
 
-func (s *State) getGeneration() protocol.Generation { return s.ledger.GetApplied().GetGeneration() }
+func (l *Ledger) getGeneration() protocol.Generation { return l.GetApplied().GetGeneration() }
 
 // getFirstVersion returns a version above those of the generations before generation, and below those of generation.
 func getFirstVersion(generation protocol.Generation) protocol.Version {
 	return protocol.Version(protocol.NewPosition(generation, 0))
 }
 
-// isInherited reports whether a position, a version or a transfer belongs to an earlier generation than that of s.
-func isInherited[Position ~uint64](s *State, position Position) bool {
-	return protocol.Position(position).GetGeneration() < s.getGeneration()
+// isInherited reports whether a position, a version or a transfer belongs to an earlier generation than that of the ledger.
+func isInherited[Position ~uint64](ledger *Ledger, position Position) bool {
+	return protocol.Position(position).GetGeneration() < ledger.getGeneration()
 }
 
 // BeginRecovery is the first step in turning a source replica's ledger into the next generation, which succeeds replaced.
@@ -99,24 +99,24 @@ func (s *State) BeginRecovery(replaced protocol.Generation, log protocol.LogSumm
 	// A version beyond the last store can only be from another timeline, about which this ledger knows nothing.
 	lastStore := s.ledger.Transfers.GetLastStore()
 	if s.phase == phaseWithoutMetadata {
-		s.metadata = newMetadata(min(s.ledger.Transfers.GetFirstUndecided(), lastStore+1))
+		s.versions.metadata = newMetadata(min(s.ledger.Transfers.GetFirstUndecided(), lastStore+1))
 		s.phase = phaseRunning
 	}
 	s.upgradeState()
-	s.phase, s.metadata.isExtended, s.metadata.replaced = phaseRunning, true, replaced
-	s.metadata.addHorizons(lastStore)
+	s.phase, s.versions.metadata.isExtended, s.versions.metadata.replaced = phaseRunning, true, replaced
+	s.versions.metadata.addHorizons(lastStore)
 	if log.Applied != 0 {
-		s.metadata.addLog(log)
+		s.versions.metadata.addLog(log)
 	}
 	if s.ledger.Timeline.HasDivergentTransfers() {
-		s.metadata.assumeForkIn(s.getGeneration())
+		s.versions.metadata.assumeForkIn(s.ledger.getGeneration())
 	}
 	// The lost majority may have committed each pending transfer, unless a later version has overtaken it.
 	for _, pending := range slices.Clone(s.ledger.Transfers.ListTransfers()) {
 		for index, id := range pending.Objects {
 			current := s.ledger.Records.FindObject(id)
 			if pending.Codes[index] == protocol.CodeOK && (current == nil || current.Label.Version < protocol.Version(pending.ID)) {
-				s.metadata.undecided[protocol.CopyRef{Object: id, Transfer: pending.ID}] = true
+				s.versions.metadata.undecided[protocol.CopyRef{Object: id, Transfer: pending.ID}] = true
 			}
 		}
 		s.ledger.Transfers.CloseTransfer(pending)
@@ -126,8 +126,8 @@ func (s *State) BeginRecovery(replaced protocol.Generation, log protocol.LogSumm
 // MarkUncommitted keeps a version of the ending generation from being served, because the unconfirmed entries refuse or end it.
 // It takes effect in the next AddUnconfirmedRecord for that object. ref has no transfer.
 func (s *State) MarkUncommitted(ref protocol.CopyRef) {
-	if !isInherited(s, ref.Version) {
-		s.metadata.uncommitted[ref] = true
+	if !isInherited(s.ledger, ref.Version) {
+		s.versions.metadata.uncommitted[ref] = true
 	}
 }
 
@@ -138,31 +138,31 @@ func (s *State) AddUnconfirmedRecord(id protocol.ObjectID, record *protocol.Reco
 		added.versions = []protocol.KnownVersion{{Record: *record}}
 		added.versions[0].Record.Damage = protocol.CodeUnrecovered
 	}
-	s.addSource(id, added)
+	s.versions.addSource(id, added)
 }
 
 // CloseGroup is the last step before the ledger moves to the next generation.
 // The source replica may lack committed handoffs, so each listed copy is unrecovered until an Adopt confirms it.
 func (s *State) CloseGroup() {
-	if hasMissedGeneration := s.ledger.GetApplied() != 0 && s.metadata.replaced > s.getGeneration(); hasMissedGeneration {
-		s.metadata.withholdObsoleteVersions(getFirstVersion(s.metadata.replaced), s.quarantined)
+	if hasMissedGeneration := s.ledger.GetApplied() != 0 && s.versions.metadata.replaced > s.ledger.getGeneration(); hasMissedGeneration {
+		s.versions.metadata.withholdObsoleteVersions(getFirstVersion(s.versions.metadata.replaced), s.versions.quarantined)
 		s.merge = mergeProgress{}
 	}
 	s.progress = progress{isClosed: true}
 	for inherited := range s.ledger.Records.IterateObjects(protocol.ObjectID{}) {
 		s.ledger.Records.SetDamage(inherited, protocol.CodeUnrecovered)
 	}
-	s.quarantined.updateVersions(func(known *protocol.KnownVersion) { known.Record.Damage = protocol.CodeUnrecovered })
+	s.versions.quarantined.updateVersions(func(known *protocol.KnownVersion) { known.Record.Damage = protocol.CodeUnrecovered })
 }
 
 // WriteSnapshot sets the fields of snapshot that describe a recovery.
 func (s *State) WriteSnapshot(snapshot *protocol.LedgerSnapshot) {
 	snapshot.Recovering, snapshot.RetainsEvidence = s.phase == phaseRunning, s.phase == phaseFinished
-	snapshot.KeepsVersions, snapshot.KeptVersions = s.quarantined != nil, s.quarantined.listVersions()
+	snapshot.KeepsVersions, snapshot.KeptVersions = s.versions.quarantined != nil, s.versions.quarantined.listVersions()
 	snapshot.IsClosed, snapshot.IsComplete, snapshot.ConfirmsAbsence = s.progress.isClosed, s.progress.isComplete, s.progress.confirmsAbsence
 	snapshot.AskedPeers, snapshot.AwaitedPeers, snapshot.AcceptedLossCount = s.progress.askedPeers, s.progress.awaitedPeers, s.progress.acceptedLossCount
 	snapshot.AwaitedWitnesses, snapshot.MergingReplica, snapshot.MergeCursor = s.merge.awaitedWitnesses, s.merge.replica, s.merge.cursor
-	s.metadata.writeSnapshot(snapshot)
+	s.versions.metadata.writeSnapshot(snapshot)
 }
 
 // ReadSnapshot is the inverse of WriteSnapshot, for a new state.
@@ -175,17 +175,17 @@ func (s *State) ReadSnapshot(snapshot *protocol.LedgerSnapshot) {
 	default:
 		return
 	}
-	s.metadata = readMetadata(snapshot)
+	s.versions.metadata = readMetadata(snapshot)
 	s.progress = progress{
 		isClosed: snapshot.IsClosed, askedPeers: snapshot.AskedPeers, awaitedPeers: snapshot.AwaitedPeers,
 		isComplete: snapshot.IsComplete, confirmsAbsence: snapshot.ConfirmsAbsence, acceptedLossCount: snapshot.AcceptedLossCount,
 	}
 	s.merge = mergeProgress{snapshot.AwaitedWitnesses, snapshot.MergingReplica, snapshot.MergeCursor}
 	if snapshot.KeepsVersions {
-		s.quarantined = versionsByObject{}
+		s.versions.quarantined = versionsByObject{}
 		for _, known := range snapshot.KeptVersions {
 			id := known.Record.Label.Object
-			s.quarantined[id] = append(s.quarantined[id], known)
+			s.versions.quarantined[id] = append(s.versions.quarantined[id], known)
 		}
 	}
 }

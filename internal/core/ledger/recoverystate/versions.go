@@ -7,7 +7,14 @@ import (
 	"custody/internal/protocol"
 )
 
-// A ledger lists a version if that is the record of its object, or is among the quarantined ones.
+// versionTable applies the results of decideVersions to a ledger, whatever the progress of its recovery.
+// The ledger lists a version if that is the record of its object, or is among the quarantined ones.
+type versionTable struct {
+	ledger   *Ledger
+	metadata metadata
+	// quarantined has the versions that decideVersions lists beside each record. It is nil until upgradeState has run.
+	quarantined versionsByObject
+}
 
 type versionsByObject map[protocol.ObjectID][]protocol.KnownVersion
 
@@ -28,46 +35,46 @@ func (v versionsByObject) listVersions() (versions []protocol.KnownVersion) {
 }
 
 // getSource returns what the ledger knows about an object.
-func (s *State) getSource(id protocol.ObjectID) source {
-	known := source{s.metadata, slices.Clip(s.quarantined[id])}
-	if current := s.ledger.Records.FindObject(id); current != nil {
-		known.versions = append(known.versions, protocol.KnownVersion{Record: s.ledger.Records.BuildRecord(current)})
+func (t *versionTable) getSource(id protocol.ObjectID) source {
+	known := source{t.metadata, slices.Clip(t.quarantined[id])}
+	if current := t.ledger.Records.FindObject(id); current != nil {
+		known.versions = append(known.versions, protocol.KnownVersion{Record: t.ledger.Records.BuildRecord(current)})
 	}
 	return known
 }
 
 // findListedVersion returns a result that the caller must not modify, or nil.
-func (s *State) findListedVersion(id protocol.ObjectID, version protocol.Version) *protocol.KnownVersion {
-	return findVersion(s.getSource(id).versions, version)
+func (t *versionTable) findListedVersion(id protocol.ObjectID, version protocol.Version) *protocol.KnownVersion {
+	return findVersion(t.getSource(id).versions, version)
 }
 
 // addSource replaces the record and the quarantined versions of an object by the result of decideVersions.
-func (s *State) addSource(id protocol.ObjectID, added source) {
-	served, quarantined := decideVersions(s.getGeneration(), s.getSource(id), added)
-	if current := s.ledger.Records.FindObject(id); current != nil && served != nil && current.Label == served.Label && current.Damage == served.Damage {
-		s.ledger.Records.DescribeObject(&protocol.Describe{Object: id, Version: served.Label.Version, Name: served.Name, Attributes: served.Attributes})
+func (t *versionTable) addSource(id protocol.ObjectID, added source) {
+	served, quarantined := decideVersions(t.ledger.getGeneration(), t.getSource(id), added)
+	if current := t.ledger.Records.FindObject(id); current != nil && served != nil && current.Label == served.Label && current.Damage == served.Damage {
+		t.ledger.Records.DescribeObject(&protocol.Describe{Object: id, Version: served.Label.Version, Name: served.Name, Attributes: served.Attributes})
 	} else {
-		s.replaceRecord(current, served)
+		t.replaceRecord(current, served)
 	}
 	if len(quarantined) > 0 {
-		s.quarantined[id] = quarantined
+		t.quarantined[id] = quarantined
 	} else {
-		delete(s.quarantined, id)
+		delete(t.quarantined, id)
 	}
 }
 
 // replaceRecord accepts nil for either parameter.
-func (s *State) replaceRecord(current *records.Object, record *protocol.Record) {
+func (t *versionTable) replaceRecord(current *records.Object, record *protocol.Record) {
 	if current != nil {
-		s.ledger.Transfers.CancelHandoff(current)
+		t.ledger.Transfers.CancelHandoff(current)
 		// An unrecovered record that gets a copy of its own version has no other copy whose wipe the leader should await.
 		if record == nil || record.Label.Version != current.Label.Version || current.Damage != protocol.CodeUnrecovered {
-			s.ledger.ReleaseCopy(current)
+			t.ledger.ReleaseCopy(current)
 		}
-		s.ledger.Records.RemoveObject(current)
+		t.ledger.Records.RemoveObject(current)
 	}
 	if record != nil {
-		s.ledger.Records.InsertObject(*record)
+		t.ledger.Records.InsertObject(*record)
 	}
 }
 
@@ -77,11 +84,11 @@ func (s *State) addCopy(label protocol.Label, damage protocol.Code, commit proto
 	if current := table.FindObject(id); current != nil {
 		previous = table.BuildRecord(current)
 	}
-	wasListed := s.findListedVersion(id, label.Version) != nil
+	wasListed := s.versions.findListedVersion(id, label.Version) != nil
 	added := protocol.Record{Label: label, Epoch: s.GetNextEpoch(previous.Epoch, previous.Label.Transfer), Damage: damage}
 	added.History, added.HeldSince = records.AddEpoch(&previous, commit)
-	s.addSource(id, source{versions: []protocol.KnownVersion{{Record: added}}})
-	if listed := s.findListedVersion(id, label.Version); listed == nil || listed.Record.Label != label {
+	s.versions.addSource(id, source{versions: []protocol.KnownVersion{{Record: added}}})
+	if listed := s.versions.findListedVersion(id, label.Version); listed == nil || listed.Record.Label != label {
 		return protocol.CodeSuperseded
 	}
 	if !wasListed {
@@ -94,26 +101,23 @@ func (s *State) addCopy(label protocol.Label, damage protocol.Code, commit proto
 }
 
 // addTombstone requires a version of this generation, which makes every quarantined version of the object obsolete.
-func (s *State) addTombstone(id protocol.ObjectID, minVersion protocol.Version) {
-	s.metadata.raiseTombstone(id, minVersion, protocol.VersionLimits{})
-	delete(s.quarantined, id)
+func (t *versionTable) addTombstone(id protocol.ObjectID, minVersion protocol.Version) {
+	t.metadata.raiseTombstone(id, minVersion, protocol.VersionLimits{})
+	delete(t.quarantined, id)
 }
 
 // WithholdVersions keeps the versions of an object below minVersion, listed or not, from being served. Their copies stay.
 func (s *State) WithholdVersions(id protocol.ObjectID, minVersion protocol.Version) {
-	s.metadata.raiseTombstone(id, 0, protocol.VersionLimits{WithheldBelow: minVersion})
-	s.addSource(id, source{})
+	s.versions.metadata.raiseTombstone(id, 0, protocol.VersionLimits{WithheldBelow: minVersion})
+	s.versions.addSource(id, source{})
 }
 
 // findForkedVersion returns the highest quarantined version of an object that may be an acknowledged store on a timeline
 // that no source replica has, or zero. Such a version has a copy, and neither a discard nor a known delete has ended it.
-func (s *State) findForkedVersion(id protocol.ObjectID) (highest protocol.Version) {
-	if s == nil {
-		return 0
-	}
-	for _, known := range s.quarantined[id] {
+func (t *versionTable) findForkedVersion(id protocol.ObjectID) (highest protocol.Version) {
+	for _, known := range t.quarantined[id] {
 		if version := known.Record.Label.Version; known.Verdict != protocol.VersionObsolete && known.Record.Damage != protocol.CodeUnrecovered &&
-			version < s.metadata.uncomparedBelow && version >= s.metadata.tombstones[id].Limits.WithheldBelow {
+			version < t.metadata.uncomparedBelow && version >= t.metadata.tombstones[id].Limits.WithheldBelow {
 			highest = max(highest, version)
 		}
 	}
