@@ -188,6 +188,79 @@ func (z *AbsentCopies) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AddDisputes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Holder))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Objects)))
+	for za0001 := range z.Objects {
+		o = msgp.AppendBytes(o, (z.Objects[za0001])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AddDisputes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holder")
+				return
+			}
+			z.Holder = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Objects")
+			return
+		}
+		if cap(z.Objects) >= int(zb0003) {
+			z.Objects = (z.Objects)[:zb0003]
+		} else {
+			z.Objects = make([]ObjectID, zb0003)
+		}
+		for za0001 := range z.Objects {
+			bts, err = msgp.ReadExactBytes(bts, (z.Objects[za0001])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Objects", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AddDisputes) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Objects) * (16 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -3055,6 +3128,63 @@ func (z *DiscardVersions) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Dispute) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Object)[:])
+	o = msgp.AppendUint64(o, uint64(z.Holder))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Dispute) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Object)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Object")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holder")
+				return
+			}
+			z.Holder = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Dispute) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Done) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 0
@@ -3086,6 +3216,54 @@ func (z *Done) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Done) Msgsize() (s int) {
 	s = 1
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z EndDisputes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, uint64(z.Holder))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EndDisputes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holder")
+				return
+			}
+			z.Holder = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z EndDisputes) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
 	return
 }
 
@@ -4772,8 +4950,8 @@ func (z *GroupStates) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendInt64(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
 	o = msgp.AppendUint64(o, z.HandoffCount)
@@ -4810,6 +4988,10 @@ func (z *GroupStatus) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.KeptHolders[za0003]))
 	}
 	o = msgp.AppendUint8(o, uint8(z.Format))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DisputeHolders)))
+	for za0004 := range z.DisputeHolders {
+		o = msgp.AppendUint64(o, uint64(z.DisputeHolders[za0004]))
+	}
 	return
 }
 
@@ -5029,6 +5211,31 @@ func (z *GroupStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DisputeHolders")
+			return
+		}
+		if cap(z.DisputeHolders) >= int(zb0009) {
+			z.DisputeHolders = (z.DisputeHolders)[:zb0009]
+		} else {
+			z.DisputeHolders = make([]PeerID, zb0009)
+		}
+		for za0004 := range z.DisputeHolders {
+			{
+				var zb0010 uint64
+				zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DisputeHolders", za0004)
+					return
+				}
+				z.DisputeHolders[za0004] = PeerID(zb0010)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5051,7 +5258,7 @@ func (z *GroupStatus) Msgsize() (s int) {
 	for za0002 := range z.Transfers {
 		s += z.Transfers[za0002].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.KeptHolders) * (msgp.Uint64Size)) + msgp.Uint8Size
+	s += msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.KeptHolders) * (msgp.Uint64Size)) + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.DisputeHolders) * (msgp.Uint64Size))
 	return
 }
 
@@ -6063,8 +6270,8 @@ func (z *Label) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 40
-	o = append(o, 0xdc, 0x0, 0x28)
+	// array header, size 41
+	o = append(o, 0xdc, 0x0, 0x29)
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -6215,6 +6422,14 @@ func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.ForeignTransfers[za0019].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "ForeignTransfers", za0019)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Disputes)))
+	for za0020 := range z.Disputes {
+		o, err = z.Disputes[za0020].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Disputes", za0020)
 			return
 		}
 	}
@@ -6870,6 +7085,27 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0036 uint32
+		zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Disputes")
+			return
+		}
+		if cap(z.Disputes) >= int(zb0036) {
+			z.Disputes = (z.Disputes)[:zb0036]
+		} else {
+			z.Disputes = make([]Dispute, zb0036)
+		}
+		for za0020 := range z.Disputes {
+			bts, err = z.Disputes[za0020].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disputes", za0020)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6935,6 +7171,10 @@ func (z *LedgerSnapshot) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0019 := range z.ForeignTransfers {
 		s += z.ForeignTransfers[za0019].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0020 := range z.Disputes {
+		s += z.Disputes[za0020].Msgsize()
 	}
 	return
 }

@@ -104,7 +104,7 @@ type RecordPage struct {
 	Next        ObjectID // Start of the next page.
 	// Incomplete is set if the group may lack records. A record without a name matches every Prefix.
 	Incomplete bool
-	// KeptObjectCount, unless zero, is the only cause of Incomplete: the objects whose latest version may be the kept copy of a lost store.
+	// KeptObjectCount, unless zero, is the only cause of Incomplete: the objects whose latest version may be the kept or disputed copy of a lost store.
 	KeptObjectCount int
 	// OverdueIndexes are those of the Records that the replica has known with one holder for longer than MaxHoldDuration. Sorted.
 	OverdueIndexes []int
@@ -254,6 +254,7 @@ type GroupStatus struct {
 	KeepsVersions        bool          // As in LedgerSnapshot.
 	KeptHolders          []PeerID      // With IncludeHolders, the holder of each kept version. Holders lists it too, without counting that version.
 	Format               FormatVersion // Of the ledger.
+	DisputeHolders       []PeerID      // The holders of LedgerSnapshot.Disputes, in ID order.
 }
 
 // HolderLoad counts one holder's objects in one group.

@@ -89,7 +89,7 @@ var custodyRegistrations = []registration{
 }
 
 var registrationsByKind, registrationsByType = indexRegistrations(
-	slices.Concat(custodyRegistrations, formatRegistrations, readRegistrations, viewRegistrations, directoryRegistrations, peerRegistrations, identityRegistrations, recoveryRegistrations, reachabilityRegistrations, membershipRegistrations))
+	slices.Concat(custodyRegistrations, disputeRegistrations, formatRegistrations, readRegistrations, viewRegistrations, directoryRegistrations, peerRegistrations, identityRegistrations, recoveryRegistrations, reachabilityRegistrations, membershipRegistrations))
 
 func indexRegistrations(entries []registration) (map[kind]registration, map[reflect.Type]registration) {
 	byKind, byType := map[kind]registration{}, map[reflect.Type]registration{}

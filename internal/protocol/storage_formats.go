@@ -52,6 +52,7 @@ type LedgerSnapshot struct {
 	HistorySpanEnds []HistoryPoint
 	// ForeignTransfers have copies that the log has contradicted, so a recovery must expect another history. Sorted by transfer and holder.
 	ForeignTransfers []HeldTransfer
+	Disputes         []Dispute // In object ID order. Empty before FormatVersioned.
 }
 
 // LogSummary describes the surviving logs of one generation.

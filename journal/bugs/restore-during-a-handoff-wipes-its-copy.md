@@ -10,9 +10,9 @@
 [History IDs](late-holder-wipes-foreign-copy.md) have since replaced this rule. They also cover a store, and a holder that starts after a compaction.
 An attempt without them had called every unrecorded copy with a compacted entry foreign, which kept overwritten copies too: `TestHolderWipesWhatABulkWriteDisplacedFromTheList` failed.
 
-## Open: the receiver has restarted
+## The receiver has restarted
 
-`TestKnownIssueRestoreDuringAHandoffWipesItsCopy`.
+Two attempts failed. [Proof of another copy](../copy-decision.md) has since closed the case, by giving up the claim that the first execution below must wipe.
 
 - **Attempt:** The same rule without the holder's claim keeps the copy in that test. But it also keeps the copy of every aborted handoff until the next one, and `TestPowerFailureBeforeACommitLeavesOneCopyBesideAnAbsentSender` fails with a duplicate. Withdrawn.
 - **Proof:** In one execution, the power fails after the receiver has written its keys and before the commit. In the other, the handoff commits, the sender wipes, the power fails before the receiver has the reply, and the witnesses are restored. The sender stays off. All other disks are equal. The first execution must wipe the receiver's copy, and the second must not.

@@ -14,9 +14,9 @@
 - **Attempt:** An earlier build stopped the group for every foreign copy, and recovered all 5. [It was withdrawn](restored-leader-wipes-foreign-copy.md).
 - **Proof:** `71a83a0` stores any label that a modified depositor sends. Its check of such a copy after a power failure equals its check of a lost store after a restore, and the witnesses have the same disks. The first must not stop the group.
 
-## Open: a holder that asks after the period
+## A holder that asks after the period
 
-`TestKnownIssueLateHolderStopsNoRestoredGroup`. The copy stays, and a recovery adopts it.
+It stops no group, but [disputes its objects](../disputes.md). The copy stays, and a recovery adopts it.
 
 - **Attempt:** Without the period, any peer can stop any group for good with one check, and `TestClaimOfAForeignCopyStopsNoGroupThatHasKeptRunning` fails. The simulator keeps that build as a mutation.
 - **What it needs:** Restored witnesses know nothing of the lost history, so only a signature could tell its commands from invented ones. A label has no room for one.

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"custody/internal/core/routing"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
-	"custody/test/testassert"
 )
 
 func (c *cluster) getLeader() *host {
@@ -318,27 +316,6 @@ func TestRunningHolderStopsARestoredGroupThatHasRestarted(t *testing.T) {
 		c.requirePlan().requireFinish()
 		c.assertContentsAreRecorded(stored)
 	})
-}
-
-func TestKnownIssueLateHolderStopsNoRestoredGroup(t *testing.T) {
-	t.Parallel()
-	var violation error
-	runScript(t, restoreShape, func(c *cluster) {
-		backups, stored := c.storeAfterBackup()
-		holder := c.hostsByID[stored[0].GetHolder()]
-		holder.cutPower()
-		c.restoreBesideRunningPeers(backups, func() {})
-		c.RunFor(11 * time.Minute)
-		holder.startPeer()
-		c.RunFor(time.Minute)
-		if c.assertCopiesExist(stored); c.readFirstObject().result == resultNotFound {
-			violation = errors.New("an acknowledged store is not found, although its holder has returned")
-		}
-		c.destroyWitnesses()
-		c.requirePlan().requireFinish()
-		c.assertContentsAreRecorded(stored)
-	})
-	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestRunningHolderKeepsAStoreWhoseCommitTheRestoredWitnessesLack(t *testing.T) {

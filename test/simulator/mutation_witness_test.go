@@ -53,4 +53,16 @@ var witnessMutations = []mutation{
 		name: "learner votes before its handoffs", file: "core/witness/learner.go", tests: "LearnerVotesOnlyAfter",
 		original: "(copyCount == 0 ||", replacement: "(true ||",
 	},
+	{
+		name: "lost store is not disputed", file: "core/witness/foreign_copies.go", tests: "LateHolderReports",
+		original: "if isPeer && !isRevoked &&", replacement: "if false &&",
+	},
+	{
+		name: "dispute is not in the snapshot", file: "core/ledger/snapshot.go", tests: "DisputeOutlasts",
+		original: "snapshot.Disputes = l.disputes", replacement: "",
+	},
+	{
+		name: "dispute refuses a recorded object", file: "core/ledger/queries.go", tests: "InventedDispute",
+		original: "return current == nil && l.disputes", replacement: "return l.disputes",
+	},
 }

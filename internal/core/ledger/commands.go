@@ -40,6 +40,12 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 	case *protocol.Describe:
 		l.records.DescribeObject(command)
 		return &protocol.Done{}
+	case *protocol.AddDisputes:
+		l.disputes.AddDisputes(command)
+		return &protocol.Done{}
+	case *protocol.EndDisputes:
+		l.disputes.EndDisputes(command)
+		return &protocol.Done{}
 	case *protocol.RaiseFormat:
 		l.RaiseFormat(command.Version)
 		return &protocol.Done{}

@@ -42,7 +42,7 @@ func (l *Ledger) BeginGeneration(route protocol.Route, replaced protocol.Generat
 	l.requests.EndGeneration(l.applied, projected.ledger.requests.ListRequestsAfter(l.applied), route.Position)
 	l.keys.EndGeneration(l.applied, undecidedKeys, route.Position)
 
-	l.applied, l.route, l.lastOutcome = route.Position, route, 0
+	l.applied, l.route, l.lastOutcome, l.disputes = route.Position, route, 0, nil
 	l.transfers.ResetPositions(route.Position)
 	lastCommand := l.timeline.GetLastCommand()
 	l.timeline.Reset(route.Position)

@@ -15,6 +15,7 @@ package ledger
 import (
 	"time"
 
+	"custody/internal/core/ledger/disputes"
 	"custody/internal/core/ledger/outcomes"
 	"custody/internal/core/ledger/records"
 	"custody/internal/core/ledger/recoverystate"
@@ -35,6 +36,7 @@ type Ledger struct {
 	keys      outcomes.Window // Of the applied store items that have a key.
 	wipes     wipeList
 	timeline  timeline.Timeline
+	disputes  disputes.List
 	recovery  *recoverystate.State // Nil in generation 0.
 
 	handoffCount     uint64
@@ -81,7 +83,7 @@ func (l *Ledger) GetLastOutcome() protocol.Position {
 	return max(l.lastOutcome, l.transfers.GetLastStoreEnd())
 }
 
-// The next four methods return parts of the ledger for queries. Only Apply may change their replicated state.
+// The following methods return parts of the ledger for queries. Only Apply may change their replicated state.
 
 // GetRecords returns the custody records. Unlike GetRecord, its lookups ignore whether a recovery can vouch for a record.
 func (l *Ledger) GetRecords() *records.Table { return l.records }
@@ -91,6 +93,9 @@ func (l *Ledger) GetTransfers() *transfers.Table { return l.transfers }
 
 // GetTimeline returns what identifies the applied entries.
 func (l *Ledger) GetTimeline() *timeline.Timeline { return &l.timeline }
+
+// GetDisputes returns the objects whose stores the log may have lost.
+func (l *Ledger) GetDisputes() disputes.List { return l.disputes }
 
 // GetRecovery returns nil in generation 0. The queries of a nil State describe a group that was never rebuilt.
 func (l *Ledger) GetRecovery() *recoverystate.State { return l.recovery }

@@ -21,6 +21,11 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 	page := &protocol.RecordPage{Incomplete: l.recovery.MayLackRecords()}
 	if !page.Incomplete {
 		page.KeptObjectCount = l.recovery.CountUndecidedObjects()
+		for _, dispute := range l.disputes {
+			if l.records.FindObject(dispute.Object) == nil {
+				page.KeptObjectCount++
+			}
+		}
 		page.Incomplete = page.KeptObjectCount > 0
 	}
 	directories := map[string]bool{}

@@ -15,10 +15,20 @@ func (l *Ledger) GetRecord(id protocol.ObjectID) (protocol.Record, *protocol.Err
 	if err := l.recovery.CheckRead(id, found); err != nil {
 		return protocol.Record{}, err
 	}
+	if l.isDisputed(id, found) {
+		return protocol.Record{}, protocol.NewError(protocol.CodeUnrecovered,
+			"group %d has no record of object %s, but peer %s reports a copy, so its witnesses may have been restored: the administrator must run 'custody status'",
+			l.route.Group, id, l.disputes.FindHolder(id))
+	}
 	if found == nil {
 		return protocol.Record{}, protocol.NewError(protocol.CodeNotFound, "object %s does not exist", id)
 	}
 	return l.records.BuildRecord(found), nil
+}
+
+// isDisputed reports whether an object may exist although it has no record. current is nil if it has none.
+func (l *Ledger) isDisputed(id protocol.ObjectID, current *records.Object) bool {
+	return current == nil && l.disputes.FindHolder(id) != 0
 }
 
 // IterateRecords yields the records in object ID order. The caller must not modify or retain them.
@@ -114,6 +124,7 @@ func (l *Ledger) GetStatus(query *protocol.GetGroupStatus, now protocol.Timestam
 	status.Time, status.Format, status.HandoffCount, status.HandoffByteCount = now, l.format, l.handoffCount, l.handoffByteCount
 	status.PendingTransferCount, status.UnconfirmedWipeCount = int64(len(l.transfers.ListTransfers())), int64(len(l.wipes.unconfirmed))
 	status.Recovering, status.KeepsVersions = l.recovery.IsRunning(), l.recovery.HasQuarantine()
+	status.DisputeHolders = l.disputes.ListHolders()
 	if query.IncludeHolders && status.KeepsVersions {
 		isListed := map[protocol.PeerID]bool{}
 		for _, load := range status.Holders {

@@ -38,6 +38,7 @@ func (l *Ledger) encodeSections() []byte {
 		Wipes: l.wipes.unconfirmed,
 	}
 	l.timeline.WriteSnapshot(snapshot)
+	snapshot.Disputes = l.disputes
 	if l.recovery != nil {
 		l.recovery.WriteSnapshot(snapshot)
 	}
@@ -52,6 +53,7 @@ func (l *Ledger) readSections(snapshot *protocol.LedgerSnapshot) error {
 	l.keys.Restore(snapshot.KeyOutcomes, snapshot.KeyHorizon)
 	l.wipes.unconfirmed = snapshot.Wipes
 	l.timeline.ReadSnapshot(snapshot)
+	l.disputes = snapshot.Disputes
 	if l.applied.GetGeneration() > 0 {
 		l.recovery = l.getRecoveryOrEmpty()
 		l.recovery.ReadSnapshot(snapshot)

@@ -96,6 +96,8 @@ func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *records.Object
 	code := protocol.CodeOK
 	switch {
 	case precondition.Condition == protocol.ConditionNone:
+	case l.isDisputed(id, current):
+		return protocol.CodeUnrecovered
 	case precondition.Condition == protocol.ConditionDeposit && current != nil:
 		code = protocol.CodeDenied
 	case version != precondition.Version:
@@ -140,7 +142,9 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 	}
 	target := l.records.FindObject(command.Object)
 	code := l.checkPrecondition(command.Object, target, command.Precondition)
-	if code == protocol.CodeOK && target == nil {
+	if l.isDisputed(command.Object, target) {
+		code = protocol.CodeUnrecovered // A recovery could still adopt the disputed copy.
+	} else if code == protocol.CodeOK && target == nil {
 		code = l.recovery.GetAbsentDeleteCode(command)
 	}
 	if code == protocol.CodeOK {

@@ -45,6 +45,10 @@ var (
 		&protocol.RecordProgress{Generation: 1, AwaitedPeers: []protocol.PeerID{5}, OpensGroup: true, ConfirmsAbsence: true, AcceptedLossCount: 3},
 		&protocol.DiscardVersions{Versions: []protocol.CopyRef{keptLabels[1].GetRef()}},
 	}}
+	disputeFixture = fixture{"testdata/v1/dispute_record", "testdata/v1/dispute_ledger", []protocol.Command{
+		&protocol.RaiseFormat{Version: protocol.FormatVersioned}, &protocol.AddDisputes{Holder: 1, Objects: []protocol.ObjectID{{1}}},
+		&protocol.AddDisputes{Holder: 2, Objects: []protocol.ObjectID{{2}}}, &protocol.EndDisputes{Holder: 1},
+	}}
 	raiseFixture = fixture{"testdata/v1/raise_record", "testdata/v1/raise_ledger", []protocol.Command{
 		&protocol.RaiseFormat{Version: protocol.FormatVersioned}, &protocol.RaiseFormat{Version: protocol.FormatBase},
 	}}
@@ -161,6 +165,12 @@ func TestRecordOfRaiseReplaysToItsSnapshot(t *testing.T) {
 	}
 }
 
+func TestRecordOfDisputesReplaysToItsSnapshot(t *testing.T) {
+	if holders := disputeFixture.replayRecord(t).GetDisputes().ListHolders(); !slices.Equal(holders, []protocol.PeerID{2}) {
+		t.Errorf("the snapshot has disputes of the peers %v, expected only 2", holders)
+	}
+}
+
 func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 	expected := openFixture.replayRecord(t)
 	status := expected.GetStatus(&protocol.GetGroupStatus{}, 0, 0)
@@ -172,7 +182,7 @@ func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 
 func TestFixtureHasEveryCommand(t *testing.T) {
 	isCovered := map[string]bool{}
-	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands, raiseFixture.commands) {
+	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands, raiseFixture.commands, disputeFixture.commands) {
 		isCovered[protocol.GetMessageName(command)] = true
 	}
 	for _, message := range protocol.CreateEmptyMessages() {

@@ -17,6 +17,8 @@ type rollbackEvidence struct {
 	provesRollback bool
 	// unrecordedTransfers are not yet in protocol.LedgerSnapshot.ForeignTransfers.
 	unrecordedTransfers []protocol.HeldTransfer
+	// undisputedObjects are not yet in protocol.LedgerSnapshot.Disputes, and have a divergent copy of a version that the ledger does not list.
+	undisputedObjects []protocol.ObjectID
 	// assumesFork means that a copy was kept for retention.ReasonUncompared.
 	assumesFork bool
 }
@@ -66,6 +68,10 @@ func (c *copyChecker) findDivergentCopies(check waitingCheck, copies []protocol.
 		if transfer := (protocol.HeldTransfer{Holder: check.holder, Transfer: copies[index].Transfer}); state.GetTimeline().AcceptsDivergentTransfer(transfer) {
 			evidence.unrecordedTransfers = append(evidence.unrecordedTransfers, transfer)
 		}
+		// A lost handoff needs no dispute, because a rescue or the next handoff of its version ends it.
+		if _, holder := state.FindListedCopy(copies[index].Object, copies[index].Version); holder == 0 && state.GetDisputes().AcceptsObject(copies[index].Object) {
+			evidence.undisputedObjects = append(evidence.undisputedObjects, copies[index].Object)
+		}
 		if _, wasRecorded := slices.BinarySearch(check.request.CommittedIndexes, index); wasRecorded {
 			evidence.provesRollback = true
 		}
@@ -75,13 +81,18 @@ func (c *copyChecker) findDivergentCopies(check waitingCheck, copies []protocol.
 }
 
 // recordRollback requires that a majority has confirmed the ledger in which the evidence was found.
+// The holder repeats its check while it has such a copy, which repeats any command that is lost or refused.
 func (c *copyChecker) recordRollback(holder protocol.PeerID, evidence rollbackEvidence) {
-	if evidence.provesRollback && !c.table.IsRevoked(holder) {
+	_, isPeer := c.table.GetPeer(holder)
+	isRevoked := c.table.IsRevoked(holder)
+	if evidence.provesRollback && !isRevoked {
 		c.leader.DisqualifyGroup(holder)
 	}
-	if _, isPeer := c.table.GetPeer(holder); (isPeer || c.table.IsRevoked(holder)) && (len(evidence.unrecordedTransfers) > 0 || evidence.assumesFork) {
-		command := &protocol.ConfirmWipes{ForeignTransfers: slices.Compact(evidence.unrecordedTransfers), AssumesFork: evidence.assumesFork}
-		c.leader.ProposeCommand(protocol.Caller{ID: c.reactor.Self, Role: protocol.RolePeer}, command, maxProposalCount, func(protocol.Message) {})
+	if (isPeer || isRevoked) && (len(evidence.unrecordedTransfers) > 0 || evidence.assumesFork) {
+		c.proposeOwnCommand(&protocol.ConfirmWipes{ForeignTransfers: slices.Compact(evidence.unrecordedTransfers), AssumesFork: evidence.assumesFork})
+	}
+	if isPeer && !isRevoked && len(evidence.undisputedObjects) > 0 {
+		c.proposeOwnCommand(&protocol.AddDisputes{Holder: holder, Objects: evidence.undisputedObjects})
 	}
 }
 

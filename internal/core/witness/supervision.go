@@ -52,6 +52,11 @@ func (s *supervisor) superviseHolders() {
 	s.sendDroppedWipeNotices()
 	s.forwardWipeNotices()
 	s.probeTransfers()
+	for _, holder := range s.leader.GetLedger().GetDisputes().ListHolders() {
+		if s.table.IsRevoked(holder) {
+			s.proposeOwnCommand(&protocol.EndDisputes{Holder: holder})
+		}
+	}
 }
 
 // recordNoticeResult takes the error of a Recheck, in which CodeOverloaded is the holder's answer.
@@ -104,8 +109,8 @@ func (s *supervisor) sendDroppedWipeNotices() {
 }
 
 // proposeOwnCommand proposes a command on the leader's own behalf. The leader repeats it later if it is lost.
-func (s *supervisor) proposeOwnCommand(command protocol.Command) {
-	s.leader.ProposeCommand(protocol.Caller{ID: s.reactor.Self, Role: protocol.RolePeer}, command, maxProposalCount, func(protocol.Message) {})
+func (c leaderContext) proposeOwnCommand(command protocol.Command) {
+	c.leader.ProposeCommand(protocol.Caller{ID: c.reactor.Self, Role: protocol.RolePeer}, command, maxProposalCount, func(protocol.Message) {})
 }
 
 // scheduleWipeNotices notifies the former holder at once if the applied entry released a copy.

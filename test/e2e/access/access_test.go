@@ -114,7 +114,7 @@ var accessRules = map[string]accessRule{
 	"GetSalvageReport": {roles: administratorRole, path: controlPath},
 
 	"View": {}, "Revocation": {},
-	"RaiseFormat": {}, "ConfirmWipes": {}, "Error": {}, "Done": {}, "GroupResponse": {}, "Prepared": {}, "Outcome": {}, "Location": {}, "Record": {},
+	"RaiseFormat": {}, "AddDisputes": {}, "EndDisputes": {}, "ConfirmWipes": {}, "Error": {}, "Done": {}, "GroupResponse": {}, "Prepared": {}, "Outcome": {}, "Location": {}, "Record": {},
 	"RecordPage": {}, "CopyStatuses": {}, "PlacementHints": {}, "LoadReport": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
 	"ReplicaCount": {}, "Member": {}, "Route": {}, "DirectoryDigests": {}, "DirectoryPage": {}, "PeerStatus": {}, "CopyPage": {},
 	"AbsentCopies": {}, "RetiredPeers": {}, "PeerCertificate": {}, "OwnRecord": {}, "RejectedObjects": {}, "RecoveryProgress": {},
