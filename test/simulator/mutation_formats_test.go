@@ -10,8 +10,8 @@ var formatMutations = []mutation{
 		original: "return isKnown &&", replacement: "return false && isKnown &&",
 	},
 	{
-		name: "outdated peer is eligible", file: "core/directory/peers.go", tests: "ReplacesItsOutdatedWitnesses",
-		original: "record.GetSupportedFormat() >= t.effects.targetFormat", replacement: "true",
+		name: "outdated peer is eligible", file: "core/directory/eligibility.go", tests: "ReplacesItsOutdatedWitnesses",
+		original: "record.GetSupportedFormat() >= p.orders.GetTargetFormat()", replacement: "true",
 	},
 	{
 		name: "recruitment trusts the directory", file: "core/witness/recruitment.go", tests: "RaisedGroupRecruitsNoPeer",

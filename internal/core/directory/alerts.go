@@ -43,32 +43,39 @@ func recordAlert[Key comparable](registers map[Key]alertRegister, key Key, order
 	registers[key] = register
 }
 
-func (e *orderEffects) getDomainAlerts(domain string) alertRegister {
-	if len(e.domainAlerts) == 0 {
-		return alertRegister{}
+// getAlerts returns the registers of a peer and of a domain.
+func (o *Orders) getAlerts(id protocol.PeerID, domain string) (byPeer, byDomain alertRegister) {
+	if len(o.effects.domainAlerts) > 0 { // Most archives have none, and then need not normalize the domain.
+		byDomain = o.effects.domainAlerts[protocol.GetTextKey(domain)]
 	}
-	return e.domainAlerts[protocol.GetTextKey(domain)]
+	return o.effects.peerAlerts[id], byDomain
+}
+
+func (o *Orders) listDomainAlerts(domain string) []orderRank {
+	_, byDomain := o.getAlerts(0, domain)
+	return slices.Clone(byDomain.alerts)
 }
 
 // isAlerted reports whether an alert names the peer or its domain, and no clear order for either of them ends it.
-func (e *orderEffects) isAlerted(id protocol.PeerID, domain string) bool {
-	byPeer, byDomain := e.peerAlerts[id], e.getDomainAlerts(domain)
+func (o *Orders) isAlerted(id protocol.PeerID, domain string) bool {
+	byPeer, byDomain := o.getAlerts(id, domain)
 	return byPeer.hasAlert(byDomain) || byDomain.hasAlert(byPeer)
 }
 
 // CountAlertClears returns a number that grows with each clear order that names a peer or its domain.
 func (t *Table) CountAlertClears(id protocol.PeerID) uint64 {
-	record, _ := t.GetPeer(id)
-	byPeer, byDomain := t.effects.peerAlerts[id], t.effects.getDomainAlerts(record.Domain)
+	record, _ := t.Peers.GetPeer(id)
+	byPeer, byDomain := t.Orders.getAlerts(id, record.Domain)
 	return uint64(len(byPeer.clears)+len(byDomain.clears)) + byPeer.clearedBelow.serial + byDomain.clearedBelow.serial
 }
 
 // CreateClearOrder returns the order that ends the known alerts on peers and on domain, which may be empty.
 func (t *Table) CreateClearOrder(peers []protocol.PeerID, domain string) protocol.Order {
-	alerts := slices.Clone(t.effects.getDomainAlerts(domain).alerts)
+	alerts := t.Orders.listDomainAlerts(domain)
 	for _, id := range peers {
-		record, _ := t.GetPeer(id)
-		alerts = append(append(alerts, t.effects.peerAlerts[id].alerts...), t.effects.getDomainAlerts(record.Domain).alerts...)
+		record, _ := t.Peers.GetPeer(id)
+		byPeer, byDomain := t.Orders.getAlerts(id, record.Domain)
+		alerts = append(append(alerts, byPeer.alerts...), byDomain.alerts...)
 	}
 	return newClearOrder(peers, domain, alerts)
 }
@@ -76,7 +83,7 @@ func (t *Table) CreateClearOrder(peers []protocol.PeerID, domain string) protoco
 // CreateClearOrders splits the result of CreateClearOrder, so that the order with domain lists only the alerts on domain.
 // It would otherwise end another alert also for each peer that moves into domain later.
 func (t *Table) CreateClearOrders(peers []protocol.PeerID, domain string) []protocol.Order {
-	order, domainOrder := t.CreateClearOrder(peers, domain), newClearOrder(peers, domain, t.effects.getDomainAlerts(domain).alerts)
+	order, domainOrder := t.CreateClearOrder(peers, domain), newClearOrder(peers, domain, t.Orders.listDomainAlerts(domain))
 	if domain == "" || len(order.ClearedAlerts) == len(domainOrder.ClearedAlerts) {
 		return []protocol.Order{order}
 	}
@@ -86,10 +93,10 @@ func (t *Table) CreateClearOrders(peers []protocol.PeerID, domain string) []prot
 
 // CreateMovedPeersClearOrder returns the order that ends the alerts on domain for the peers that they name by ID, except
 // for currentPeers. It ends no other alert on those peers. Its Peers is empty if no such order is needed.
-func (t *Table) CreateMovedPeersClearOrder(domain string, currentPeers []protocol.PeerID) protocol.Order {
-	alerts, isMoved := t.effects.getDomainAlerts(domain).alerts, map[protocol.PeerID]bool{}
-	for index, alert := range t.decodeOrders {
-		if slices.Contains(alerts, orderRank{alert.Serial, t.orders[index].digest}) {
+func (o *Orders) CreateMovedPeersClearOrder(domain string, currentPeers []protocol.PeerID) protocol.Order {
+	alerts, isMoved := o.listDomainAlerts(domain), map[protocol.PeerID]bool{}
+	for index, alert := range o.decodeOrders {
+		if slices.Contains(alerts, orderRank{alert.Serial, o.stored[index].digest}) {
 			for _, id := range alert.DomainPeers {
 				isMoved[id] = true
 			}

@@ -9,7 +9,7 @@ import (
 	"custody/internal/protocol"
 )
 
-// The bucket layout and the digest functions are part of the wire format.
+// A bucket is the unit that anti-entropy compares and transfers. The bucket layout and the digest functions are part of the wire format.
 const (
 	orderBucketCount = 32  // By the digest of the order.
 	peerBucketCount  = 256 // By the high byte of the peer ID, so that these buckets form the ring of IDs.
@@ -23,12 +23,6 @@ const (
 // digest identifies the contents of one entry. The digest of a set is the XOR of
 // its elements' digests, so a change updates it in constant time.
 type digest = uint64
-
-// bucket is the unit that anti-entropy compares and transfers.
-type bucket struct {
-	digest  digest
-	indexes []int32 // Of the entries in Table.orders or routes. Table.peers has its own buckets.
-}
 
 // entryKey names an entry of one table, whatever its current contents.
 type entryKey struct {
@@ -47,67 +41,63 @@ func getBucketKind(bucketIndex int) ChangeKind {
 	}
 }
 
-func (t *Table) getOrderBucket(orderDigest digest) *bucket {
-	return &t.buckets[orderDigest%orderBucketCount]
-}
-
-func (t *Table) getPeerBucket(id protocol.PeerID) *bucket { return &t.buckets[firstPeerBucket+id>>56] }
-
-func (t *Table) getRouteBucket(group protocol.GroupID) *bucket {
-	return &t.buckets[firstRouteBucket+group%routeBucketCount]
+func getOrderBucket(orderDigest digest) int { return int(orderDigest % orderBucketCount) }
+func getPeerBucket(id protocol.PeerID) int  { return firstPeerBucket + getHighByte(id) }
+func getRouteBucket(group protocol.GroupID) int {
+	return firstRouteBucket + int(group%routeBucketCount)
 }
 
 // iterateKeys yields the entries of a bucket. Of a peer bucket it yields one of 2^partBits equal ranges of IDs.
 func (t *Table) iterateKeys(bucketIndex uint16, part, partBits uint8) iter.Seq[entryKey] {
 	return func(yield func(entryKey) bool) {
+		var indexes []int32
 		kind := getBucketKind(int(bucketIndex))
-		for _, index := range t.buckets[bucketIndex].indexes {
-			if !yield(entryKey{kind, uint64(index)}) {
-				return
-			}
-		}
-		if kind == ChangePeer {
-			for record := range t.iteratePart(bucketIndex, part, partBits) {
+		switch kind {
+		case ChangeOrder:
+			indexes = t.Orders.buckets[bucketIndex]
+		case ChangeRoute:
+			indexes = t.Routes.buckets[bucketIndex-firstRouteBucket]
+		case ChangePeer:
+			for record := range t.Peers.iteratePart(bucketIndex, part, partBits) {
 				if !yield(entryKey{kind, uint64(record.ID)}) {
 					return
 				}
 			}
 		}
+		for _, index := range indexes {
+			if !yield(entryKey{kind, uint64(index)}) {
+				return
+			}
+		}
 	}
 }
 
-func (t *Table) iteratePart(bucketIndex uint16, part, partBits uint8) iter.Seq[protocol.PeerRecord] {
+func (p *Peers) iteratePart(bucketIndex uint16, part, partBits uint8) iter.Seq[protocol.PeerRecord] {
 	width := protocol.PeerID(1) << (56 - partBits)
 	first := protocol.PeerID(bucketIndex-firstPeerBucket)<<56 + protocol.PeerID(part)*width
-	return t.peers.iterateRange(first, first+width-1)
+	return p.store.iterateRange(first, first+width-1)
 }
 
 // computePartDigests returns the digests of the 2^partBits parts of each of some peer buckets.
-func (t *Table) computePartDigests(buckets []uint16, partBits uint8) []digest {
+func (p *Peers) computePartDigests(buckets []uint16, partBits uint8) []digest {
 	digests := make([]digest, len(buckets)<<partBits)
 	for index := range digests {
-		for record := range t.iteratePart(buckets[index>>partBits], uint8(index%(1<<partBits)), partBits) {
+		for record := range p.iteratePart(buckets[index>>partBits], uint8(index%(1<<partBits)), partBits) {
 			digests[index] ^= hashPeer(&record)
 		}
 	}
 	return digests
 }
 
-// replaceDigest accounts for an entry's new contents. previous is zero for a new entry.
-func (t *Table) replaceDigest(b *bucket, previous, next digest) {
-	b.digest ^= previous ^ next
-	t.rootDigest ^= previous ^ next
-}
-
 func (t *Table) getEntryDigest(key entryKey) digest {
 	switch key.kind {
 	case ChangePeer:
-		record, _ := t.GetPeer(protocol.PeerID(key.index))
+		record, _ := t.Peers.GetPeer(protocol.PeerID(key.index))
 		return hashPeer(&record)
 	case ChangeRoute:
-		return hashRoute(&t.routes[key.index])
+		return hashRoute(t.Routes.GetRoute(protocol.GroupID(key.index)))
 	default:
-		return t.orders[key.index].digest
+		return t.Orders.stored[key.index].digest
 	}
 }
 
@@ -115,17 +105,19 @@ func (t *Table) getEntryDigest(key entryKey) digest {
 func (t *Table) appendEntry(entries *protocol.DirectoryEntries, key entryKey) int {
 	switch key.kind {
 	case ChangePeer:
-		record, isKnown := t.GetPeer(protocol.PeerID(key.index))
+		record, isKnown := t.Peers.GetPeer(protocol.PeerID(key.index))
 		if isKnown {
 			entries.Peers = append(entries.Peers, record)
 		}
 		return record.Msgsize()
 	case ChangeRoute:
-		entries.Routes = append(entries.Routes, t.routes[key.index])
-		return t.routes[key.index].Msgsize()
+		route := t.Routes.GetRoute(protocol.GroupID(key.index))
+		entries.Routes = append(entries.Routes, route)
+		return route.Msgsize()
 	default:
-		entries.Orders = append(entries.Orders, t.orders[key.index].signed)
-		return t.orders[key.index].signed.Msgsize()
+		order := t.Orders.stored[key.index].signed
+		entries.Orders = append(entries.Orders, order)
+		return order.Msgsize()
 	}
 }
 
@@ -134,8 +126,8 @@ func visitDigests(entries *protocol.DirectoryEntries, visit func(digest)) {
 	for index := range entries.Peers {
 		visit(hashPeer(&entries.Peers[index]))
 	}
-	for index := range entries.Routes {
-		visit(hashRoute(&entries.Routes[index]))
+	for _, route := range entries.Routes {
+		visit(hashRoute(route))
 	}
 	for _, order := range entries.Orders {
 		visit(hashBytes(order.Body))
@@ -159,7 +151,7 @@ func hashPeer(record *protocol.PeerRecord) digest {
 	return hashBytes(append(buffer, record.Fault...))
 }
 
-func hashRoute(route *protocol.Route) digest {
+func hashRoute(route protocol.Route) digest {
 	buffer := binary.BigEndian.AppendUint32(make([]byte, 0, 160), uint32(route.Group))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(route.Position))
 	for _, member := range route.Members {
@@ -178,6 +170,3 @@ func hashBytes(data []byte) digest {
 	sum := sha256.Sum256(data)
 	return binary.BigEndian.Uint64(sum[:])
 }
-
-// GetDigest returns a value that is equal for tables with the same entries.
-func (t *Table) GetDigest() uint64 { return t.rootDigest }

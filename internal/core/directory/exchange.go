@@ -61,7 +61,7 @@ func (e *exchange) compareDigests() {
 		// The next exchange has another modulus, and so finds the rare difference that this one misses.
 		e.digestModulus = math.MaxUint16 - uint64(e.reactor.GetNow())%(math.MaxUint16/2)
 	}
-	request := &protocol.CompareDirectory{Root: e.table.rootDigest, Subscribe: e.isGossip, DigestModulus: e.digestModulus, RouteRoot: e.table.computeRouteRoot()}
+	request := &protocol.CompareDirectory{Root: e.table.feed.rootDigest, Subscribe: e.isGossip, DigestModulus: e.digestModulus, RouteRoot: e.table.feed.computeRouteRoot()}
 	reactor.Call(e.reactor, e.peer, request, callTimeout, func(reply *protocol.DirectoryDigests, err error) {
 		if err != nil || len(reply.Buckets) == 0 {
 			e.done(err)
@@ -71,11 +71,11 @@ func (e *exchange) compareDigests() {
 			e.done(protocol.NewError(protocol.CodeInvalid, "peer %s sent %d bucket digests, expected %d", e.peer, len(reply.Buckets), bucketCount))
 			return
 		}
-		e.partBits = uint8(min(bits.Len(uint(e.table.GetIDCount()/peerBucketCount/minPartSize/2)), maxPartBits))
+		e.partBits = uint8(min(bits.Len(uint(e.table.Peers.GetIDCount()/peerBucketCount/minPartSize/2)), maxPartBits))
 		var parts []protocol.BucketPart
 		for offset, remoteDigest := range reply.Buckets {
 			switch index := bucketCount - len(reply.Buckets) + offset; {
-			case e.areDigestsEqual(remoteDigest, e.table.buckets[index].digest):
+			case e.areDigestsEqual(remoteDigest, e.table.feed.digests[index]):
 			case e.isLimitedToOrders && getBucketKind(index) != ChangeOrder:
 			case e.partBits > 0 && getBucketKind(index) == ChangePeer:
 				e.uncomparedBuckets = append(e.uncomparedBuckets, uint16(index))
@@ -107,7 +107,8 @@ func newDigestsReply(digests []digest, modulus uint64) *protocol.DirectoryDigest
 
 func (e *exchange) compareParts() {
 	buckets := e.uncomparedBuckets[:min(len(e.uncomparedBuckets), maxComparedPartCount>>e.partBits)]
-	if e.uncomparedBuckets = e.uncomparedBuckets[len(buckets):]; len(buckets) == 0 {
+	e.uncomparedBuckets = e.uncomparedBuckets[len(buckets):]
+	if len(buckets) == 0 {
 		e.done(nil)
 		return
 	}
@@ -121,7 +122,7 @@ func (e *exchange) compareParts() {
 			return
 		}
 		var parts []protocol.BucketPart
-		for index, localDigest := range e.table.computePartDigests(buckets, e.partBits) {
+		for index, localDigest := range e.table.Peers.computePartDigests(buckets, e.partBits) {
 			if !e.areDigestsEqual(localDigest, reply.Buckets[index]) {
 				parts = append(parts, protocol.BucketPart{Bucket: buckets[index>>e.partBits], Part: uint8(index % (1 << e.partBits))})
 			}
@@ -140,7 +141,7 @@ func (e *exchange) pullPages(parts []protocol.BucketPart, offset int) {
 		e.pushPages(append(e.listUnreceivedEntries(), e.requestedRoutes...))
 		return
 	}
-	request := &protocol.PullDirectory{Parts: parts, Offset: offset, PartBits: e.partBits, RoutePositions: e.table.listRoutePositions(parts)}
+	request := &protocol.PullDirectory{Parts: parts, Offset: offset, PartBits: e.partBits, RoutePositions: e.table.Routes.listRoutePositions(parts)}
 	reactor.Call(e.reactor, e.peer, request, callTimeout, func(page *protocol.DirectoryPage, err error) {
 		if err == nil {
 			err = e.checkProgress(request, page)
@@ -157,7 +158,7 @@ func (e *exchange) pullPages(parts []protocol.BucketPart, offset int) {
 		}
 		visitDigests(&page.Entries, func(entryDigest digest) { e.received[entryDigest] = struct{}{} })
 		for _, group := range page.OutdatedGroups {
-			if e.isGossip && len(e.table.GetRoute(group).Members) > 0 && len(e.requestedRoutes) < len(e.table.routes) {
+			if e.isGossip && len(e.table.Routes.GetRoute(group).Members) > 0 && len(e.requestedRoutes) < e.table.archive.GroupCount {
 				e.requestedRoutes = append(e.requestedRoutes, entryKey{ChangeRoute, uint64(group)})
 			}
 		}
@@ -216,14 +217,11 @@ func (t *Table) collectPage(keys []entryKey) (*protocol.DirectoryEntries, []entr
 
 // answerCompare returns the reply to CompareDirectory.
 func (t *Table) answerCompare(request *protocol.CompareDirectory) *protocol.DirectoryDigests {
-	if request.Root == t.rootDigest {
+	if request.Root == t.feed.rootDigest {
 		return &protocol.DirectoryDigests{}
 	}
-	digests := make([]digest, bucketCount)
-	for index := range digests {
-		digests[index] = t.buckets[index].digest
-	}
-	if request.RouteRoot != 0 && request.Root^request.RouteRoot == t.rootDigest^t.computeRouteRoot() {
+	digests := slices.Clone(t.feed.digests[:])
+	if request.RouteRoot != 0 && request.Root^request.RouteRoot == t.feed.rootDigest^t.feed.computeRouteRoot() {
 		digests = digests[firstRouteBucket:]
 	}
 	return newDigestsReply(digests, request.DigestModulus)
@@ -235,7 +233,7 @@ func (t *Table) answerCompareParts(request *protocol.CompareParts) protocol.Mess
 		slices.ContainsFunc(request.Buckets, func(index uint16) bool { return getBucketKind(int(index)) != ChangePeer }) {
 		return protocol.NewError(protocol.CodeInvalid, "comparison of %d buckets with PartBits %d is out of range", len(request.Buckets), request.PartBits)
 	}
-	return newDigestsReply(t.computePartDigests(request.Buckets, request.PartBits), request.DigestModulus)
+	return newDigestsReply(t.Peers.computePartDigests(request.Buckets, request.PartBits), request.DigestModulus)
 }
 
 // answerPull returns the reply to PullDirectory. Only a revocation shrinks a part, so
@@ -244,7 +242,7 @@ func (t *Table) answerPull(request *protocol.PullDirectory) protocol.Message {
 	if request.Offset < 0 || len(request.Parts) > maxComparedPartCount || request.PartBits > maxPartBits {
 		return protocol.NewError(protocol.CodeInvalid, "pull of %d parts with PartBits %d at offset %d is out of range", len(request.Parts), request.PartBits, request.Offset)
 	}
-	isOmitted, outdated := t.compareRoutePositions(request)
+	isOmitted, outdated := t.Routes.compareRoutePositions(request)
 	page, size := &protocol.DirectoryPage{OutdatedGroups: outdated}, 0
 	for index, part := range request.Parts {
 		if part.Bucket >= bucketCount || part.Part>>request.PartBits != 0 {
@@ -255,7 +253,8 @@ func (t *Table) answerPull(request *protocol.PullDirectory) protocol.Message {
 				return page
 			}
 			isNeeded := key.kind != ChangeRoute || !isOmitted[protocol.GroupID(key.index)]
-			if page.NextOffset++; isNeeded && (index > 0 || page.NextOffset > request.Offset) {
+			page.NextOffset++
+			if isNeeded && (index > 0 || page.NextOffset > request.Offset) {
 				size += t.appendEntry(&page.Entries, key)
 			}
 		}

@@ -56,18 +56,18 @@ func (e *expiredPeer) getRecord(highByte int) protocol.PeerRecord {
 }
 
 // encodeExpiredPeers returns DirectorySnapshot.ExpiredPeers.
-func (t *Table) encodeExpiredPeers() []byte {
-	encoded := make([]byte, 0, (t.GetIDCount()-t.GetUnexpiredCount())*(1+expiredPeerSize))
-	for highByte := range t.peers.buckets {
-		for _, expired := range t.peers.buckets[highByte].expired {
+func (p *Peers) encodeExpiredPeers() []byte {
+	encoded := make([]byte, 0, (p.GetIDCount()-p.GetUnexpiredCount())*(1+expiredPeerSize))
+	for highByte := range p.store.buckets {
+		for _, expired := range p.store.buckets[highByte].expired {
 			encoded = append(append(encoded, byte(highByte)), expired[:]...)
 		}
 	}
 	return encoded
 }
 
-func (t *Table) mergeExpiredPeers(encoded []byte) {
+func (p *Peers) mergeExpiredPeers(encoded []byte) {
 	for ; len(encoded) > expiredPeerSize; encoded = encoded[1+expiredPeerSize:] {
-		t.MergePeer((*expiredPeer)(encoded[1:]).getRecord(int(encoded[0])))
+		p.MergePeer((*expiredPeer)(encoded[1:]).getRecord(int(encoded[0])))
 	}
 }

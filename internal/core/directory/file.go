@@ -21,37 +21,19 @@ const (
 
 // Encode returns every entry in the directory file format.
 func (t *Table) Encode() []byte {
-	records := slices.AppendSeq(make([]protocol.PeerRecord, 0, t.GetUnexpiredCount()), t.peers.iterateUnexpired)
-	return t.encodeWithPeers(records, t.encodeExpiredPeers())
+	records := slices.AppendSeq(make([]protocol.PeerRecord, 0, t.Peers.GetUnexpiredCount()), t.Peers.store.iterateUnexpired)
+	return t.encodeWithPeers(records, t.Peers.encodeExpiredPeers())
 }
 
 func (t *Table) encodeWithPeers(peers []protocol.PeerRecord, expiredPeers []byte) []byte {
-	snapshot := protocol.DirectorySnapshot{OrderKey: t.archive.OrderKey, Entries: protocol.DirectoryEntries{Peers: peers}, ExpiredPeers: expiredPeers, Claims: t.claims}
-	for _, route := range t.routes {
-		if len(route.Members) > 0 {
-			snapshot.Entries.Routes = append(snapshot.Entries.Routes, route)
-		}
-	}
-	snapshot.Entries.Orders = t.listSignedOrders(0)
-	return encodeFile(&snapshot)
+	entries := protocol.DirectoryEntries{Peers: peers, Routes: slices.Collect(t.Routes.iterateKnown), Orders: t.Orders.listSignedOrders(0)}
+	return encodeFile(&protocol.DirectorySnapshot{OrderKey: t.archive.OrderKey, Entries: entries, ExpiredPeers: expiredPeers, Claims: t.claims})
 }
-
-// GetOrderCount returns the number of orders that the table has ever accepted.
-func (t *Table) GetOrderCount() int { return len(t.orders) }
 
 // EncodeOrders is like Encode for only the orders that arrived after the first skippedCount.
 func (t *Table) EncodeOrders(skippedCount int) []byte {
-	entries := protocol.DirectoryEntries{Orders: t.listSignedOrders(skippedCount)}
+	entries := protocol.DirectoryEntries{Orders: t.Orders.listSignedOrders(skippedCount)}
 	return encodeFile(&protocol.DirectorySnapshot{OrderKey: t.archive.OrderKey, Entries: entries})
-}
-
-func (t *Table) listSignedOrders(skippedCount int) (orders []protocol.SignedOrder) {
-	for _, order := range t.orders[skippedCount:] {
-		if !order.isVoid {
-			orders = append(orders, order.signed)
-		}
-	}
-	return orders
 }
 
 func encodeFile(snapshot *protocol.DirectorySnapshot) []byte {
@@ -86,6 +68,10 @@ func (t *Table) MergeEncoded(encoded []byte) error {
 		return protocol.NewError(protocol.CodeInvalid, "directory file belongs to another archive: its order key is %x", snapshot.OrderKey)
 	}
 	t.claims = snapshot.Claims
-	t.mergeExpiredPeers(snapshot.ExpiredPeers)
+	t.Peers.mergeExpiredPeers(snapshot.ExpiredPeers)
 	return t.mergeEntries(&snapshot.Entries)
 }
+
+// GetLegacyClaims returns the generation claims that the directory file had before they got files of their own.
+// The table carries them unchanged, so a crash during their migration loses none.
+func (t *Table) GetLegacyClaims() []protocol.GenerationClaim { return t.claims }

@@ -20,7 +20,7 @@ type Gossip struct {
 // Whenever the table gets a different record for self.ID, self is published again with a higher revision.
 func NewGossip(r *reactor.Reactor, t *Table, self protocol.PeerRecord) *Gossip {
 	g := &Gossip{table: t, self: self}
-	t.owner = self.ID
+	t.Peers.owner = self.ID
 	g.overlay = newOverlay(r, t, func(peer protocol.PeerID, done func(error)) {
 		merge := func(entries *protocol.DirectoryEntries) error { return g.pusher.mergeFrom(peer, entries) }
 		(&exchange{reactor: r, table: t, peer: peer, isGossip: true, merge: merge, done: done}).compareDigests()
@@ -70,16 +70,17 @@ func (g *Gossip) UpdateSelf(update func(*protocol.PeerRecord)) {
 
 // publishSelf makes g.self the table's record of this peer.
 func (g *Gossip) publishSelf() {
-	known, found := g.table.GetPeer(g.self.ID)
+	known, found := g.table.Peers.GetPeer(g.self.ID)
 	if found && known != g.self && known.Revision >= g.self.Revision {
 		unreported := known
 		unreported.AbsentSince = 0
 		isRefutation := unreported == g.self
-		if g.self.Revision = known.Revision + 1; !isRefutation {
+		g.self.Revision = known.Revision + 1
+		if !isRefutation {
 			g.self.Revision++ // The record is from an earlier process, so mayHaveRestarted must hold.
 		}
 	}
-	g.table.MergePeer(g.self)
+	g.table.Peers.MergePeer(g.self)
 }
 
 func (g *Gossip) handleCompare(request reactor.Request, compare *protocol.CompareDirectory) {

@@ -71,7 +71,7 @@ func (c *testCluster) synchronizeClient(client *testPeer) {
 
 func (c *testCluster) isConverged() bool {
 	running := slices.DeleteFunc(slices.Clone(c.peers), func(peer *testPeer) bool { return peer.process.IsCrashed() })
-	return !slices.ContainsFunc(running, func(peer *testPeer) bool { return peer.table.rootDigest != running[0].table.rootDigest })
+	return !slices.ContainsFunc(running, func(peer *testPeer) bool { return peer.table.GetDigest() != running[0].table.GetDigest() })
 }
 
 // waitForConvergence returns the number of messages per peer that were sent meanwhile. timeout is simulated time.
@@ -211,7 +211,7 @@ func TestRolesLimitPullsAndPushes(t *testing.T) {
 	for _, role := range []protocol.Role{protocol.RoleReader, protocol.RoleWriter, protocol.RoleAdministrator} {
 		clients[role] = c.startClient(role)
 	}
-	expectedDigest := c.peers[0].table.rootDigest
+	expectedDigest := c.peers[0].table.GetDigest()
 	for _, test := range []struct {
 		role     protocol.Role
 		request  protocol.Message
@@ -237,7 +237,7 @@ func TestRolesLimitPullsAndPushes(t *testing.T) {
 			t.Errorf("%s sent %+v: code = %s, expected %s", test.role, test.request, actual, test.expected)
 		}
 	}
-	if c.peers[0].table.rootDigest != expectedDigest {
+	if c.peers[0].table.GetDigest() != expectedDigest {
 		t.Error("a refused push changed the table")
 	}
 }

@@ -79,7 +79,7 @@ func TestOnlyEarlierOrdersOfARevokedAdministratorStand(t *testing.T) {
 		testassert.RequireNoError(t, reloaded.MergeEncoded(merged.Encode()))
 		for _, table := range []*Table{merged, reloaded} {
 			conditions := []bool{
-				table.rootDigest == expected.rootDigest, table.GetEligibleCount() == 1,
+				table.GetDigest() == expected.GetDigest(), table.GetEligibleCount() == 1,
 				table.IsRevoked(1), table.IsAlerted(2), table.IsDraining(3), table.IsEligible(4),
 				table.IsCallerRevoked(protocol.Caller{ID: 101, Role: protocol.RoleAdministrator}),
 				!table.IsCallerRevoked(protocol.Caller{ID: 102, Role: protocol.RoleAdministrator}),
@@ -158,7 +158,7 @@ func TestOrdersOfOneAdministratorShareItsCertificate(t *testing.T) {
 		testassert.RequireValue(table.MergeOrder(signed))
 		t.Logf("body, signature and certificate have %d, %d and %d bytes", len(signed.Body), len(signed.Signature), len(signed.Certificate))
 	}
-	if &table.orders[0].signed.Certificate[0] != &table.orders[1].signed.Certificate[0] {
+	if &table.Orders.stored[0].signed.Certificate[0] != &table.Orders.stored[1].signed.Certificate[0] {
 		t.Error("the table has two copies of the certificate, expected one")
 	}
 }

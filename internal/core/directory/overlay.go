@@ -68,7 +68,7 @@ func (o *overlay) runRound() {
 	o.roundCount++
 	o.roundTimer.Reset(o.reactor.AddJitter(roundBackoff.GetDelay(o.roundCount)))
 	o.synchronizeNextNeighbor()
-	if o.reactor.Random.Float64() < max(minProbeProbability, minProbesPerRound/float64(o.table.GetEligibleCount())) {
+	if o.reactor.Random.Float64() < max(minProbeProbability, minProbesPerRound/float64(o.table.Peers.GetEligibleCount())) {
 		if peer, found := o.chooseCandidate(true); found {
 			o.synchronizePeer(peer)
 		}
@@ -91,16 +91,16 @@ func (o *overlay) refillNeighbors() {
 
 // chooseCandidate returns a random dialable peer that is not yet a neighbor and may still run.
 func (o *overlay) chooseCandidate(allowsUnresponsive bool) (protocol.PeerID, bool) {
-	peerCount := o.table.GetUnexpiredCount()
+	peerCount := o.table.Peers.GetUnexpiredCount()
 	if peerCount == 0 {
 		return 0, false
 	}
 	start := o.reactor.Random.IntN(peerCount)
 	for step := range min(peerCount, candidateScanLength) {
-		id := o.table.GetPeerIDAt((start + step) % peerCount)
-		isUnresponsive := o.reactor.IsSuspect(id) || o.table.IsReportedAbsent(id)
+		id := o.table.Peers.GetPeerIDAt((start + step) % peerCount)
+		isUnresponsive := o.reactor.IsSuspect(id) || o.table.Peers.IsReportedAbsent(id)
 		isLinked := id == o.reactor.Self || slices.Contains(o.neighbors, id) || slices.Contains(o.exchanging, id)
-		if !isLinked && !o.table.IsOutboundOnly(id) && !o.table.IsRetired(id) && (allowsUnresponsive || !isUnresponsive) {
+		if !isLinked && !o.table.Peers.IsOutboundOnly(id) && !o.table.Peers.IsRetired(id) && (allowsUnresponsive || !isUnresponsive) {
 			return id, true
 		}
 	}
@@ -118,7 +118,7 @@ func (o *overlay) expediteExchange() { o.roundTimer.RunWithin(backlogInterval) }
 
 // synchronizePeer runs an exchange. A peer that completes it is a neighbor, and one that fails is not.
 func (o *overlay) synchronizePeer(peer protocol.PeerID) {
-	if slices.Contains(o.exchanging, peer) || o.table.IsRevoked(o.reactor.Self) {
+	if slices.Contains(o.exchanging, peer) || o.table.Orders.IsRevoked(o.reactor.Self) {
 		return
 	}
 	o.exchanging = append(o.exchanging, peer)
@@ -161,7 +161,7 @@ func (o *overlay) removeSubscriber(peer protocol.PeerID) {
 
 // listLinks returns the distinct peers that receive pushes.
 func (o *overlay) listLinks() []protocol.PeerID {
-	if o.table.IsRevoked(o.reactor.Self) {
+	if o.table.Orders.IsRevoked(o.reactor.Self) {
 		return nil
 	}
 	links := slices.Clone(o.neighbors)
@@ -170,7 +170,7 @@ func (o *overlay) listLinks() []protocol.PeerID {
 			links = append(links, s.peer)
 		}
 	}
-	return slices.DeleteFunc(links, o.table.IsRevoked)
+	return slices.DeleteFunc(links, o.table.Orders.IsRevoked)
 }
 
 func removePeer(peers []protocol.PeerID, peer protocol.PeerID) []protocol.PeerID {

@@ -174,9 +174,9 @@ func (s *peerStore) iterateRange(first, last protocol.PeerID) iter.Seq[protocol.
 }
 
 // IterateAllRecords yields every record in ID order, including the expired ones. The table must not change meanwhile.
-func (t *Table) IterateAllRecords(yield func(protocol.PeerRecord) bool) {
+func (p *Peers) IterateAllRecords(yield func(protocol.PeerRecord) bool) {
 	for highByte := range uint16(peerBucketCount) {
-		for record := range t.iteratePart(firstPeerBucket+highByte, 0, 0) {
+		for record := range p.iteratePart(firstPeerBucket+highByte, 0, 0) {
 			if !yield(record) {
 				return
 			}
@@ -186,11 +186,11 @@ func (t *Table) IterateAllRecords(yield func(protocol.PeerRecord) bool) {
 
 // IterateRing yields the ID of every unexpired peer once, in order from start and wrapping around.
 // The table must not change meanwhile.
-func (t *Table) IterateRing(start protocol.PeerID) iter.Seq[protocol.PeerID] {
+func (p *Peers) IterateRing(start protocol.PeerID) iter.Seq[protocol.PeerID] {
 	return func(yield func(protocol.PeerID) bool) {
-		startIndex, _ := slices.BinarySearch(t.peers.buckets[getHighByte(start)].ids, start)
+		startIndex, _ := slices.BinarySearch(p.store.buckets[getHighByte(start)].ids, start)
 		for step := range peerBucketCount + 1 {
-			ids := t.peers.buckets[(getHighByte(start)+step)%peerBucketCount].ids
+			ids := p.store.buckets[(getHighByte(start)+step)%peerBucketCount].ids
 			switch step {
 			case 0:
 				ids = ids[startIndex:]

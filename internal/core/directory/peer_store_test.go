@@ -36,8 +36,8 @@ func TestTableAgreesWithMapOfRecords(t *testing.T) {
 		}
 	}
 	loaded := NewTable(testArchive)
-	if err := loaded.MergeEncoded(table.Encode()); err != nil || loaded.rootDigest != table.rootDigest {
-		t.Fatalf("MergeEncoded error = %v, root digest = %x; expected nil and %x", err, loaded.rootDigest, table.rootDigest)
+	if err := loaded.MergeEncoded(table.Encode()); err != nil || loaded.GetDigest() != table.GetDigest() {
+		t.Fatalf("MergeEncoded error = %v, root digest = %x; expected nil and %x", err, loaded.GetDigest(), table.GetDigest())
 	}
 	for _, table := range []*Table{table, loaded} {
 		actual, eligibleCount := map[protocol.PeerID]protocol.PeerRecord{}, 0
@@ -65,7 +65,7 @@ func TestStaleRecordRevivesNeitherExpiredNorRemovedPeer(t *testing.T) {
 	for _, table := range []*Table{table, other} {
 		mergeSignedOrder(t, table, protocol.Order{Serial: 1, Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{stale.ID}, RemovesRecords: true})
 	}
-	if table.MergePeer(stale) || table.GetIDCount() != 0 || table.rootDigest != other.rootDigest || !slices.Equal(table.ListRemovedPeers(), []protocol.PeerID{stale.ID}) {
+	if table.MergePeer(stale) || table.GetIDCount() != 0 || table.GetDigest() != other.GetDigest() || !slices.Equal(table.ListRemovedPeers(), []protocol.PeerID{stale.ID}) {
 		t.Errorf("table has %d records and the removed peers %v, expected only the removed peer %s", table.GetIDCount(), table.ListRemovedPeers(), stale.ID)
 	}
 }

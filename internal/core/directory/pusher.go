@@ -24,6 +24,13 @@ const (
 	maxKnownCount = 4096
 )
 
+// Each entry that a peer pushes to its links takes one token. The refill rates exceed the changes of 20,000 peers with a churn of 5% an hour.
+// Routes have few tokens, because an exchange transfers each of them once, and a push about three times.
+var (
+	recordBudget = tokenbucket.Bucket{Capacity: 512, RefillInterval: 250 * time.Millisecond}
+	routeBudget  = tokenbucket.Bucket{Capacity: 16, RefillInterval: 4 * time.Second}
+)
+
 // pushClass tells how a change is spread. Exchanges deliver whatever is not pushed.
 type pushClass uint8
 
@@ -61,7 +68,7 @@ func newPusher(r *reactor.Reactor, t *Table, links *overlay) *pusher {
 	p.timer = r.NewTimer(p.flushQueue)
 	p.recentTimer = r.NewTimer(func() { p.recent = nil })
 	p.resetQueue()
-	t.entryObserver = p.enqueueChange
+	t.feed.entryObserver = p.enqueueChange
 	return p
 }
 

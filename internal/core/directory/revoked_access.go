@@ -11,18 +11,18 @@ type Salvage struct {
 }
 
 // GetSalvage returns the order about a revoked peer, or zero.
-func (t *Table) GetSalvage(source protocol.PeerID) Salvage { return t.effects.salvages[source] }
+func (o *Orders) GetSalvage(source protocol.PeerID) Salvage { return o.effects.salvages[source] }
 
 func (e *orderEffects) applySalvage(order *protocol.Order, signed protocol.SignedOrder, rank orderRank) {
-	if order.Kind == protocol.OrderSalvage && len(order.Peers) == 2 && e.salvages[order.Peers[0]].rank.isLess(rank) {
+	if len(order.Peers) == 2 && e.salvages[order.Peers[0]].rank.isLess(rank) {
 		e.salvages[order.Peers[0]] = Salvage{Receiver: order.Peers[1], Serial: order.Serial, Order: signed, rank: rank}
 	}
 }
 
 // AuthorizeGroupRequest returns a CodeDenied error unless caller may send body to a group. A revoked
 // peer may only ask about copies, and hand them to the receiver of a running salvage.
-func (t *Table) AuthorizeGroupRequest(caller protocol.Caller, body protocol.Message) *protocol.Error {
-	if t.IsCallerRevoked(caller) {
+func (o *Orders) AuthorizeGroupRequest(caller protocol.Caller, body protocol.Message) *protocol.Error {
+	if o.IsCallerRevoked(caller) {
 		caller.Standing = protocol.StandingRevoked
 	}
 	if denial := protocol.Authorize(caller, body); denial != nil {
@@ -35,9 +35,9 @@ func (t *Table) AuthorizeGroupRequest(caller protocol.Caller, body protocol.Mess
 	case *protocol.CheckCopies:
 		return nil
 	case *protocol.PrepareHandoff:
-		return t.AuthorizeTransfer(caller, body.Receiver)
+		return o.AuthorizeTransfer(caller, body.Receiver)
 	default:
-		return t.AuthorizeTransfer(caller, t.GetSalvage(caller.ID).Receiver)
+		return o.AuthorizeTransfer(caller, o.GetSalvage(caller.ID).Receiver)
 	}
 }
 
@@ -54,14 +54,14 @@ func namesKeptVersions(body protocol.Message) bool {
 
 // MayProxyRevoked reports whether proxy may pass body on in the name of a revoked peer. A witness cannot
 // authenticate that origin, so only the receiver that the administrator has named for a salvage may pass on a command.
-func (t *Table) MayProxyRevoked(proxy protocol.PeerID, origin protocol.Caller, body protocol.Message) bool {
+func (o *Orders) MayProxyRevoked(proxy protocol.PeerID, origin protocol.Caller, body protocol.Message) bool {
 	_, isCommand := body.(protocol.Command)
-	return origin.Standing == protocol.StandingRevoked && t.IsRevoked(origin.ID) && (!isCommand || proxy == t.GetSalvage(origin.ID).Receiver)
+	return origin.Standing == protocol.StandingRevoked && o.IsRevoked(origin.ID) && (!isCommand || proxy == o.GetSalvage(origin.ID).Receiver)
 }
 
 // AuthorizeTransfer returns a CodeDenied error if sender is restricted, and no running salvage names receiver.
-func (t *Table) AuthorizeTransfer(sender protocol.Caller, receiver protocol.PeerID) *protocol.Error {
-	if sender.IsRestricted() && (receiver == 0 || receiver != t.GetSalvage(sender.ID).Receiver) {
+func (o *Orders) AuthorizeTransfer(sender protocol.Caller, receiver protocol.PeerID) *protocol.Error {
+	if sender.IsRestricted() && (receiver == 0 || receiver != o.GetSalvage(sender.ID).Receiver) {
 		return protocol.NewStandingDenial(sender)
 	}
 	return nil

@@ -25,29 +25,29 @@ func hashOrder(signed protocol.SignedOrder) orderHash {
 }
 
 // IsCallerRevoked is IsRevoked for a certificate whose role is known. Only the authority revokes or suspends an administrator.
-func (t *Table) IsCallerRevoked(caller protocol.Caller) bool {
-	return t.IsCredentialRevoked(caller) || caller.Role == protocol.RoleAdministrator && t.effects.suspended[caller.ID]
+func (o *Orders) IsCallerRevoked(caller protocol.Caller) bool {
+	return o.IsCredentialRevoked(caller) || caller.Role == protocol.RoleAdministrator && o.effects.suspended[caller.ID]
 }
 
 // IsCredentialRevoked is IsCallerRevoked without suspensions.
-func (t *Table) IsCredentialRevoked(caller protocol.Caller) bool {
+func (o *Orders) IsCredentialRevoked(caller protocol.Caller) bool {
 	if caller.Role == protocol.RoleAdministrator {
-		return t.effects.revokedByAuthority[caller.ID]
+		return o.effects.revokedByAuthority[caller.ID]
 	}
-	return t.IsRevoked(caller.ID)
+	return o.IsRevoked(caller.ID)
 }
 
 // IsRevokedInEveryRole reports whether id has no access, even if it is that of an administrator.
-func (t *Table) IsRevokedInEveryRole(id protocol.PeerID) bool {
-	return t.effects.revokedByAuthority[id] || t.effects.revoked.isRemoved(id)
+func (o *Orders) IsRevokedInEveryRole(id protocol.PeerID) bool {
+	return o.effects.revokedByAuthority[id] || o.isRemoved(id)
 }
 
 // ListUpheldOrders returns the UpheldOrders of a revocation of administrators: their known orders and those of the
 // order key. It omits an order whose serial is no timestamp, because that could leave no serial for later orders.
-func (t *Table) ListUpheldOrders(administrators []protocol.PeerID) (hashes []byte) {
-	for index, order := range t.decodeOrders {
+func (o *Orders) ListUpheldOrders(administrators []protocol.PeerID) (hashes []byte) {
+	for index, order := range o.decodeOrders {
 		if (order.Signer == protocol.SignerOrderKey || slices.Contains(administrators, order.Administrator)) && order.Serial <= math.MaxInt64 {
-			hash := hashOrder(t.orders[index].signed)
+			hash := hashOrder(o.stored[index].signed)
 			hashes = append(hashes, hash[:]...)
 		}
 	}
@@ -69,22 +69,21 @@ func (e *orderEffects) applyAuthorityRevocation(order *protocol.Order) {
 	}
 }
 
-// discardVoidOrders removes the orders that have become void from the digests and from the effects.
-func (t *Table) discardVoidOrders() {
-	hasDiscarded := false
-	for index, order := range t.decodeOrders {
-		if stored := &t.orders[index]; t.effects.isVoid(order, stored.signed) {
-			b := t.getOrderBucket(stored.digest)
-			b.indexes = slices.DeleteFunc(b.indexes, func(other int32) bool { return other == index })
-			t.replaceDigest(b, stored.digest, 0)
+// discardVoidOrders removes the orders that have become void from the digests and from the effects. It reports whether there were any.
+func (o *Orders) discardVoidOrders() (hasDiscarded bool) {
+	for index, order := range o.decodeOrders {
+		if stored := &o.stored[index]; o.effects.isVoid(order, stored.signed) {
+			bucketIndex := getOrderBucket(stored.digest)
+			o.buckets[bucketIndex] = slices.DeleteFunc(o.buckets[bucketIndex], func(other int32) bool { return other == index })
+			o.feed.replaceDigest(bucketIndex, stored.digest, 0)
 			stored.isVoid, hasDiscarded = true, true
 		}
 	}
 	if hasDiscarded {
-		t.effects = newOrderEffects(Settings{Epoch: t.archive.Epoch})
-		for index, order := range t.decodeOrders {
-			t.applyOrder(order, index)
+		o.effects = newOrderEffects(o.archive)
+		for index, order := range o.decodeOrders {
+			o.effects.applyOrder(order, o.stored[index], index)
 		}
-		t.updateDomainEligibility(func(string) bool { return true })
 	}
+	return hasDiscarded
 }

@@ -2,20 +2,15 @@ package directory
 
 import "custody/internal/protocol"
 
-func (t *Table) computeRouteRoot() (root digest) {
-	for index := range routeBucketCount {
-		root ^= t.buckets[firstRouteBucket+index].digest
-	}
-	return root
-}
+// Routes change often, so a pull names the positions that its sender has, and the reply omits those routes.
 
 // listBucketGroups returns the groups of the route buckets among parts, in the order of PullDirectory.RoutePositions.
-func (t *Table) listBucketGroups(parts []protocol.BucketPart) (groups []protocol.GroupID) {
+func (r *Routes) listBucketGroups(parts []protocol.BucketPart) (groups []protocol.GroupID) {
 	var isListed [routeBucketCount]bool
 	for _, part := range parts {
 		if first := int(part.Bucket) - firstRouteBucket; first >= 0 && first < routeBucketCount && !isListed[first] {
 			isListed[first] = true
-			for group := first; group < len(t.routes); group += routeBucketCount {
+			for group := first; group < len(r.byGroup); group += routeBucketCount {
 				groups = append(groups, protocol.GroupID(group))
 			}
 		}
@@ -23,32 +18,32 @@ func (t *Table) listBucketGroups(parts []protocol.BucketPart) (groups []protocol
 	return groups
 }
 
-func (t *Table) listRoutePositions(parts []protocol.BucketPart) (positions []protocol.Position) {
-	for _, group := range t.listBucketGroups(parts) {
-		positions = append(positions, t.routes[group].Position)
+func (r *Routes) listRoutePositions(parts []protocol.BucketPart) (positions []protocol.Position) {
+	for _, group := range r.listBucketGroups(parts) {
+		positions = append(positions, r.byGroup[group].Position)
 	}
 	return positions
 }
 
 // compareRoutePositions returns the groups whose routes the sender of request does not need, and those in which it is ahead.
 // A requested bucket whose positions are all equal has two routes at one position, so none of it is omitted.
-func (t *Table) compareRoutePositions(request *protocol.PullDirectory) (isOmitted map[protocol.GroupID]bool, outdated []protocol.GroupID) {
-	groups := t.listBucketGroups(request.Parts)
+func (r *Routes) compareRoutePositions(request *protocol.PullDirectory) (isOmitted map[protocol.GroupID]bool, outdated []protocol.GroupID) {
+	groups := r.listBucketGroups(request.Parts)
 	if len(groups) != len(request.RoutePositions) {
 		return nil, nil
 	}
 	var hasDifference [routeBucketCount]bool
 	for index, group := range groups {
-		if request.RoutePositions[index] != t.routes[group].Position {
+		if request.RoutePositions[index] != r.byGroup[group].Position {
 			hasDifference[group%routeBucketCount] = true
 		}
-		if request.RoutePositions[index] > t.routes[group].Position {
+		if request.RoutePositions[index] > r.byGroup[group].Position {
 			outdated = append(outdated, group)
 		}
 	}
 	isOmitted = map[protocol.GroupID]bool{}
 	for index, group := range groups {
-		isOmitted[group] = hasDifference[group%routeBucketCount] && request.RoutePositions[index] >= t.routes[group].Position
+		isOmitted[group] = hasDifference[group%routeBucketCount] && request.RoutePositions[index] >= r.byGroup[group].Position
 	}
 	return isOmitted, outdated
 }

@@ -1,14 +1,30 @@
 package directory
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"custody/internal/protocol"
 )
 
-// maxMemberCount bounds the voters and learners of one route.
+// maxMemberCount bounds the memory of a route from a faulty peer. A real one has at most a few members above its target.
 const maxMemberCount = 32
+
+// Routes has the newest known members of each group.
+type Routes struct {
+	feed          *changeFeed
+	byGroup       []protocol.Route
+	replicaCounts map[protocol.PeerID]int32
+	// buckets has the groups with a known route in order of arrival, so a new one does not shift the offsets of a running pull.
+	buckets [routeBucketCount][]int32
+}
+
+func newRoutes(groupCount int, feed *changeFeed) *Routes {
+	r := &Routes{feed: feed, byGroup: make([]protocol.Route, groupCount), replicaCounts: map[protocol.PeerID]int32{}}
+	for group := range r.byGroup {
+		r.byGroup[group].Group = protocol.GroupID(group)
+	}
+	return r
+}
 
 // ListGroupIDs returns the ID of every group, in ascending order.
 func (a Archive) ListGroupIDs() []protocol.GroupID {
@@ -21,41 +37,53 @@ func (a Archive) ListGroupIDs() []protocol.GroupID {
 
 // GetRoute returns the newest known route of a group. It has no members if the
 // group is unknown or out of range. The caller must not modify Members.
-func (t *Table) GetRoute(group protocol.GroupID) protocol.Route {
-	if uint64(group) >= uint64(len(t.routes)) {
+func (r *Routes) GetRoute(group protocol.GroupID) protocol.Route {
+	if uint64(group) >= uint64(len(r.byGroup)) {
 		return protocol.Route{Group: group}
 	}
-	return t.routes[group]
+	return r.byGroup[group]
+}
+
+// iterateKnown yields the routes that have members, in group order.
+func (r *Routes) iterateKnown(yield func(protocol.Route) bool) {
+	for _, route := range r.byGroup {
+		if len(route.Members) > 0 && !yield(route) {
+			return
+		}
+	}
 }
 
 // GetReplicaCount returns the number of known routes' members that run on a peer.
-func (t *Table) GetReplicaCount(peer protocol.PeerID) int { return int(t.replicaCounts[peer]) }
+func (r *Routes) GetReplicaCount(peer protocol.PeerID) int { return int(r.replicaCounts[peer]) }
 
 // GetWitnessCount returns the number of peers with a replica in a known route.
-func (t *Table) GetWitnessCount() int { return len(t.replicaCounts) }
+func (r *Routes) GetWitnessCount() int { return len(r.replicaCounts) }
 
 // MergeRoute stores a copy of a route if it is valid and newer than the known one, and reports whether it did.
 // Between different routes at one position, which concurrent recoveries can produce, the higher digest wins.
-func (t *Table) MergeRoute(route protocol.Route) bool {
-	if !t.isRouteValid(route) {
+func (r *Routes) MergeRoute(route protocol.Route) bool {
+	if !r.isRouteValid(route) {
 		return false
 	}
-	previous := t.routes[route.Group]
+	previous := r.byGroup[route.Group]
 	if route.Position < previous.Position || route.Position == previous.Position && slices.Equal(route.Members, previous.Members) {
 		return false
 	}
-	b, previousDigest, nextDigest := t.getRouteBucket(route.Group), digest(0), hashRoute(&route)
+	bucketIndex, previousDigest, nextDigest := getRouteBucket(route.Group), digest(0), hashRoute(route)
 	if len(previous.Members) == 0 {
-		b.indexes = append(b.indexes, int32(route.Group))
-	} else if previousDigest = hashRoute(&previous); route.Position == previous.Position && nextDigest <= previousDigest {
+		r.buckets[bucketIndex-firstRouteBucket] = append(r.buckets[bucketIndex-firstRouteBucket], int32(route.Group))
+	} else {
+		previousDigest = hashRoute(previous)
+	}
+	if route.Position == previous.Position && nextDigest <= previousDigest {
 		return false
 	}
 	route.Members = slices.Clone(route.Members)
-	t.routes[route.Group] = route
-	t.replaceDigest(b, previousDigest, nextDigest)
-	t.addReplicas(route, 1)
-	t.addReplicas(previous, -1)
-	t.publishChange(Change{Kind: ChangeRoute, Group: route.Group}, entryKey{ChangeRoute, uint64(route.Group)}, classifyRouteChange(previous, route))
+	r.byGroup[route.Group] = route
+	r.feed.replaceDigest(bucketIndex, previousDigest, nextDigest)
+	r.addReplicas(route, 1)
+	r.addReplicas(previous, -1)
+	r.feed.publishChange(Change{Kind: ChangeRoute, Group: route.Group}, entryKey{ChangeRoute, uint64(route.Group)}, classifyRouteChange(previous, route))
 	return true
 }
 
@@ -70,41 +98,15 @@ func classifyRouteChange(previous, next protocol.Route) pushClass {
 	}
 }
 
-func (t *Table) isRouteValid(route protocol.Route) bool {
-	return uint64(route.Group) < uint64(len(t.routes)) && len(route.Members) > 0 && len(route.Members) <= maxMemberCount && !route.HasPeer(0)
+func (r *Routes) isRouteValid(route protocol.Route) bool {
+	return uint64(route.Group) < uint64(len(r.byGroup)) && len(route.Members) > 0 && len(route.Members) <= maxMemberCount && !route.HasPeer(0)
 }
 
-func (t *Table) addReplicas(route protocol.Route, delta int32) {
+func (r *Routes) addReplicas(route protocol.Route, delta int32) {
 	for _, member := range route.Members {
-		if t.replicaCounts[member.Peer] += delta; t.replicaCounts[member.Peer] == 0 {
-			delete(t.replicaCounts, member.Peer)
+		r.replicaCounts[member.Peer] += delta
+		if r.replicaCounts[member.Peer] == 0 {
+			delete(r.replicaCounts, member.Peer)
 		}
 	}
-}
-
-// GetMonitors returns up to count peers that keep a group's watermarks: the first eligible peers outside its route on the
-// ring of peer IDs, from a hash of the group. It adds up to formerCount peers before the last of them that only their absence
-// or a fault excludes, because the table of an earlier leader may have lacked that report.
-// Most absences in a split are never reported, so up to formerCount peers that isSuspect selects are included but not counted.
-func (t *Table) GetMonitors(group protocol.GroupID, count, formerCount int, isSuspect func(protocol.PeerID) bool) []protocol.PeerID {
-	route := t.GetRoute(group)
-	var monitors, suspects, former []protocol.PeerID
-	for id := range t.IterateRing(getRingStart(group)) {
-		switch {
-		case len(monitors) >= count:
-			return slices.Concat(monitors, suspects, former)
-		case route.HasPeer(id):
-		case t.IsEligible(id) && len(suspects) < formerCount && isSuspect(id):
-			suspects = append(suspects, id)
-		case t.IsEligible(id):
-			monitors = append(monitors, id)
-		case len(former) < formerCount && !t.IsEvacuating(id) && !t.IsRevoked(id):
-			former = append(former, id)
-		}
-	}
-	return slices.Concat(monitors, suspects, former)
-}
-
-func getRingStart(group protocol.GroupID) protocol.PeerID {
-	return protocol.PeerID(hashBytes(binary.BigEndian.AppendUint32(nil, uint32(group))))
 }

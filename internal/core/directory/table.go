@@ -1,8 +1,14 @@
 // Package directory keeps the table of peers, group routes and signed orders
 // that every process has, and spreads it by gossip.
 //
-// The table is a join semilattice: merging the same entries in any order gives
-// the same table. Peer records and routes are hints and never decide custody.
+// A Table has three parts with their own state: Peers, Routes and Orders. Only Peers reads another part, the Orders,
+// from which it derives who is eligible. Table itself merges orders, and answers the queries that span the parts.
+//
+// Invariants:
+//   - The table is a join semilattice: merging the same entries in any order gives the same digest and the same effects.
+//   - Each accepted entry updates the digests before any observer runs.
+//   - Peer records and routes are hints, and never decide custody.
+//
 // The package is deterministic, performs no I/O and is not safe for concurrent use.
 package directory
 
@@ -29,86 +35,47 @@ type Settings struct {
 	RotationPaused bool
 }
 
-// ChangeKind tells which part of a Table changed.
-type ChangeKind uint8
-
-// The kinds of change.
-const (
-	ChangePeer  ChangeKind = iota // The record of Change.Peer.
-	ChangeRoute                   // The route of Change.Group.
-	ChangeOrder                   // The settings, or the status of any number of peers.
-)
-
-// Change describes one accepted entry.
-type Change struct {
-	Kind  ChangeKind
-	Peer  protocol.PeerID
-	Group protocol.GroupID
-	// MayHaveRestarted is set if the record of Peer may be the first of a new process.
-	MayHaveRestarted bool
-}
-
 // Table is one process's copy of the directory.
 type Table struct {
-	archive Archive
+	Peers  *Peers
+	Routes *Routes
+	Orders *Orders
 
-	peers           peerStore
-	owner           protocol.PeerID // The peer that gossips this table, or zero. No order removes its record.
-	delaysAbsences  bool
-	eligibleCount   int
-	routes          []protocol.Route // Indexed by group.
-	replicaCounts   map[protocol.PeerID]int32
-	recordedHolders map[protocol.PeerID]bool // See SetRecordedHolders.
-	orders          []storedOrder            // In order of arrival.
-	effects         orderEffects
-	claims          []protocol.GenerationClaim // In group order. They are local, and outside the digests.
-	// encodedContacts are the other peers in the last result of EncodeWithContacts.
-	encodedContacts []protocol.PeerID
-	// preferredContacts are the last arguments of PreferContact, newest first.
-	preferredContacts []protocol.PeerID
-	contactObserver   func()
-
-	buckets    [bucketCount]bucket
-	rootDigest digest
-
-	observers []func(Change)
-	// entryObserver is the gossip's view of each change.
-	entryObserver func(key entryKey, class pushClass)
+	archive  Archive
+	feed     *changeFeed
+	contacts retainedContacts
+	claims   []protocol.GenerationClaim // In group order. They are local, and outside the digests.
 }
 
 // NewTable returns a table without entries.
 func NewTable(archive Archive) *Table {
-	t := &Table{
-		archive:       archive,
-		routes:        make([]protocol.Route, archive.GroupCount),
-		replicaCounts: map[protocol.PeerID]int32{},
-		effects:       newOrderEffects(Settings{Epoch: archive.Epoch}),
-		entryObserver: func(entryKey, pushClass) {},
-	}
-	for group := range t.routes {
-		t.routes[group].Group = protocol.GroupID(group)
-	}
-	return t
+	feed := &changeFeed{entryObserver: func(entryKey, pushClass) {}}
+	orders := &Orders{archive: archive, feed: feed, effects: newOrderEffects(archive)}
+	return &Table{Peers: &Peers{orders: orders, feed: feed}, Routes: newRoutes(archive.GroupCount, feed), Orders: orders, archive: archive, feed: feed}
 }
 
 // GetArchive returns the fixed parameters.
 func (t *Table) GetArchive() Archive { return t.archive }
 
-// GetSettings returns the settings of the newest settings order, or the initial ones.
-func (t *Table) GetSettings() Settings { return t.effects.settings }
+// GetDigest returns a value that is equal for tables with the same entries.
+func (t *Table) GetDigest() uint64 { return t.feed.rootDigest }
 
 // Observe registers a callback that runs synchronously after each change. It may modify the table.
-func (t *Table) Observe(observer func(Change)) { t.observers = append(t.observers, observer) }
+func (t *Table) Observe(observer func(Change)) { t.feed.observers = append(t.feed.observers, observer) }
 
-func (t *Table) publishChange(change Change, key entryKey, class pushClass) {
-	t.entryObserver(key, class)
-	t.notifyObservers(change)
-}
-
-func (t *Table) notifyObservers(change Change) {
-	for _, observer := range t.observers {
-		observer(change)
+// MergeOrder verifies and applies an order, and reports whether it was new.
+// The error has CodeDenied for a wrong signature or a revoked signer, and otherwise CodeInvalid.
+func (t *Table) MergeOrder(signed protocol.SignedOrder) (bool, error) {
+	order, err := t.Orders.addOrder(signed)
+	if order == nil {
+		return false, err
 	}
+	t.Peers.applyOrder(order)
+	if order.Signer == protocol.SignerAuthority && t.Orders.discardVoidOrders() {
+		t.Peers.updateDomainEligibility(isAnyDomain)
+	}
+	t.feed.publishChange(Change{Kind: ChangeOrder}, entryKey{ChangeOrder, uint64(t.Orders.GetOrderCount() - 1)}, pushAlways)
+	return true, nil
 }
 
 // mergeEntries merges every acceptable entry, and returns the error of the first rejected order.
@@ -120,10 +87,10 @@ func (t *Table) mergeEntries(entries *protocol.DirectoryEntries) (firstErr error
 		}
 	}
 	for _, record := range entries.Peers {
-		t.MergePeer(record)
+		t.Peers.MergePeer(record)
 	}
 	for _, route := range entries.Routes {
-		t.MergeRoute(route)
+		t.Routes.MergeRoute(route)
 	}
 	return firstErr
 }

@@ -172,7 +172,7 @@ func TestMergeIsIndependentOfArrivalOrder(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		rootDigests[table.rootDigest] = true
+		rootDigests[table.GetDigest()] = true
 		checkFoldedOrders(t, table)
 	}
 	if len(rootDigests) != 1 {
@@ -222,7 +222,7 @@ func TestInvalidOrdersAreRejected(t *testing.T) {
 		"oversized":    {SignOrder(orderKey, protocol.Order{Domain: strings.Repeat("a", MaxOrderSize)}), protocol.CodeInvalid},
 	} {
 		table := NewTable(testArchive)
-		if _, err := table.MergeOrder(test.order); protocol.GetCode(err) != test.expected || table.rootDigest != 0 {
+		if _, err := table.MergeOrder(test.order); protocol.GetCode(err) != test.expected || table.GetDigest() != 0 {
 			t.Errorf("%s: error = %v, expected code %s and an unchanged table", name, err, test.expected)
 		}
 	}
@@ -231,8 +231,8 @@ func TestInvalidOrdersAreRejected(t *testing.T) {
 func TestFileRoundTrip(t *testing.T) {
 	table, loaded := createFullTable(300), NewTable(testArchive)
 	mergeSignedOrder(t, table, protocol.Order{Serial: 1, Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{9}})
-	if err := loaded.MergeEncoded(table.Encode()); err != nil || loaded.rootDigest != table.rootDigest || !loaded.IsRevoked(9) {
-		t.Errorf("MergeEncoded error = %v, root digest = %x; expected nil and %x", err, loaded.rootDigest, table.rootDigest)
+	if err := loaded.MergeEncoded(table.Encode()); err != nil || loaded.GetDigest() != table.GetDigest() || !loaded.IsRevoked(9) {
+		t.Errorf("MergeEncoded error = %v, root digest = %x; expected nil and %x", err, loaded.GetDigest(), table.GetDigest())
 	}
 }
 
@@ -267,8 +267,8 @@ func FuzzMergeEncoded(f *testing.F) {
 		loaded, reloaded := NewTable(testArchive), NewTable(testArchive)
 		_ = loaded.MergeEncoded(body)
 		_ = loaded.MergeEncoded(fillFileHeader(append(make([]byte, fileHeaderSize), body...)))
-		if err := reloaded.MergeEncoded(loaded.Encode()); err != nil || reloaded.rootDigest != loaded.rootDigest {
-			t.Errorf("round trip error = %v, root digest = %x; expected nil and %x", err, reloaded.rootDigest, loaded.rootDigest)
+		if err := reloaded.MergeEncoded(loaded.Encode()); err != nil || reloaded.GetDigest() != loaded.GetDigest() {
+			t.Errorf("round trip error = %v, root digest = %x; expected nil and %x", err, reloaded.GetDigest(), loaded.GetDigest())
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -19,10 +20,10 @@ const (
 // equal results. Absent peers count, because a few peers that are cut off report all others as absent.
 func (t *Table) SamplePeers(origin protocol.PeerID) []protocol.PeerID {
 	var witnesses, others []protocol.PeerID
-	for id := range t.IterateRing(origin) {
+	for id := range t.Peers.IterateRing(origin) {
 		switch {
-		case id == origin || t.IsRetired(id) || t.IsOutboundOnly(id) || t.isExpired(id):
-		case len(witnesses) < sampledWitnessCount && t.GetReplicaCount(id) > 0:
+		case id == origin || t.Peers.IsRetired(id) || t.Peers.IsOutboundOnly(id) || t.Peers.isExpired(id):
+		case len(witnesses) < sampledWitnessCount && t.Routes.GetReplicaCount(id) > 0:
 			witnesses = append(witnesses, id)
 		case len(others) < SampleSize:
 			others = append(others, id)
@@ -34,18 +35,45 @@ func (t *Table) SamplePeers(origin protocol.PeerID) []protocol.PeerID {
 	return append(witnesses, others[:min(len(others), SampleSize-len(witnesses))]...)
 }
 
-func (t *Table) isExpired(id protocol.PeerID) bool {
-	if !t.IsAbsent(id) {
+func (p *Peers) isExpired(id protocol.PeerID) bool {
+	if !p.IsAbsent(id) {
 		return false
 	}
-	record, _ := t.GetPeer(id)
+	record, _ := p.GetPeer(id)
 	return record.IsExpired()
+}
+
+// GetMonitors returns up to count peers that keep a group's watermarks: the first eligible peers outside its route on the
+// ring of peer IDs, from a hash of the group. It adds up to formerCount peers before the last of them that only their absence
+// or a fault excludes, because the table of an earlier leader may have lacked that report.
+// Most absences in a split are never reported, so up to formerCount peers that isSuspect selects are included but not counted.
+func (t *Table) GetMonitors(group protocol.GroupID, count, formerCount int, isSuspect func(protocol.PeerID) bool) []protocol.PeerID {
+	route := t.Routes.GetRoute(group)
+	var monitors, suspects, former []protocol.PeerID
+	for id := range t.Peers.IterateRing(getRingStart(group)) {
+		switch {
+		case len(monitors) >= count:
+			return slices.Concat(monitors, suspects, former)
+		case route.HasPeer(id):
+		case t.Peers.IsEligible(id) && len(suspects) < formerCount && isSuspect(id):
+			suspects = append(suspects, id)
+		case t.Peers.IsEligible(id):
+			monitors = append(monitors, id)
+		case len(former) < formerCount && !t.Peers.IsEvacuating(id) && !t.Orders.IsRevoked(id):
+			former = append(former, id)
+		}
+	}
+	return slices.Concat(monitors, suspects, former)
+}
+
+func getRingStart(group protocol.GroupID) protocol.PeerID {
+	return protocol.PeerID(hashBytes(binary.BigEndian.AppendUint32(nil, uint32(group))))
 }
 
 // AppendContacts adds what a client may learn about each known peer, unless contacts already has it: its record without
 // failure domain, state, fault, absence and software version. A retired peer has the state PeerLeft, no address and the highest revision.
 // An outbound-only peer has no address either, and is followed by its relays.
-func (t *Table) AppendContacts(contacts []protocol.PeerRecord, peers ...protocol.PeerID) []protocol.PeerRecord {
+func (p *Peers) AppendContacts(contacts []protocol.PeerRecord, peers ...protocol.PeerID) []protocol.PeerRecord {
 	isListed := map[protocol.PeerID]bool{}
 	for _, contact := range contacts {
 		isListed[contact.ID] = true
@@ -56,9 +84,9 @@ func (t *Table) AppendContacts(contacts []protocol.PeerRecord, peers ...protocol
 			continue
 		}
 		isListed[id] = true
-		if t.IsRetired(id) {
+		if p.IsRetired(id) {
 			contacts = append(contacts, protocol.PeerRecord{ID: id, Revision: math.MaxInt64, State: protocol.PeerLeft})
-		} else if record, isKnown := t.GetPeer(id); isKnown && !record.IsExpired() {
+		} else if record, isKnown := p.GetPeer(id); isKnown && !record.IsExpired() {
 			record.Fault, record.AbsentSince = protocol.RefusalNone, 0
 			record.Domain, record.State, record.SoftwareVersion = "", protocol.PeerActive, ""
 			if record.Reachability.IsOutboundOnly {
@@ -71,14 +99,14 @@ func (t *Table) AppendContacts(contacts []protocol.PeerRecord, peers ...protocol
 }
 
 // AppendWitnessContacts is AppendContacts for the members of routes.
-func (t *Table) AppendWitnessContacts(contacts []protocol.PeerRecord, routes ...protocol.Route) []protocol.PeerRecord {
+func (p *Peers) AppendWitnessContacts(contacts []protocol.PeerRecord, routes ...protocol.Route) []protocol.PeerRecord {
 	var peers []protocol.PeerID
 	for _, route := range routes {
 		for _, member := range route.Members {
 			peers = append(peers, member.Peer)
 		}
 	}
-	return t.AppendContacts(contacts, peers...)
+	return p.AppendContacts(contacts, peers...)
 }
 
 // GetView returns the reply to a GetView of caller. IsConnected is left to the peer.
@@ -87,29 +115,29 @@ func (t *Table) GetView(caller protocol.Caller, request *protocol.GetView) (*pro
 		return nil, protocol.NewError(protocol.CodeInvalid, "request names %d groups and %d peers, expected at most %d and %d",
 			len(request.Groups), len(request.Peers), protocol.MaxViewGroupCount, protocol.MaxViewPeerCount)
 	}
-	if len(request.KnownRoutes) > len(t.routes) {
-		return nil, protocol.NewError(protocol.CodeInvalid, "request names %d routes, expected at most %d", len(request.KnownRoutes), len(t.routes))
+	if len(request.KnownRoutes) > t.archive.GroupCount {
+		return nil, protocol.NewError(protocol.CodeInvalid, "request names %d routes, expected at most %d", len(request.KnownRoutes), t.archive.GroupCount)
 	}
-	view := &protocol.View{Epoch: t.GetSettings().Epoch, RotationPaused: t.GetSettings().RotationPaused}
+	view := &protocol.View{Epoch: t.Orders.GetSettings().Epoch, RotationPaused: t.Orders.GetSettings().RotationPaused}
 	if caller.Role != protocol.RolePeer && !request.OmitsContacts {
-		view.Contacts = t.AppendContacts(nil, slices.DeleteFunc(t.SamplePeers(caller.ID), t.IsAbsent)...)
+		view.Contacts = t.Peers.AppendContacts(nil, slices.DeleteFunc(t.SamplePeers(caller.ID), t.Peers.IsAbsent)...)
 	}
-	for index := range t.routes {
-		if generation := t.routes[index].Position.GetGeneration(); generation > 0 {
-			view.Generations = append(view.Generations, protocol.GroupGeneration{Group: protocol.GroupID(index), Generation: generation})
+	for route := range t.Routes.iterateKnown {
+		if generation := route.Position.GetGeneration(); generation > 0 {
+			view.Generations = append(view.Generations, protocol.GroupGeneration{Group: route.Group, Generation: generation})
 		}
 	}
 	for _, group := range request.Groups {
-		view.Routes = append(view.Routes, t.GetRoute(group))
+		view.Routes = append(view.Routes, t.Routes.GetRoute(group))
 	}
 	for _, known := range request.KnownRoutes {
-		if position := t.GetRoute(known.Group).Position; position > known.Position {
+		if position := t.Routes.GetRoute(known.Group).Position; position > known.Position {
 			view.NewerRoutes = append(view.NewerRoutes, protocol.GroupPosition{Group: known.Group, Position: position})
 		}
 	}
-	view.Witnesses = t.AppendWitnessContacts(nil, view.Routes...)
+	view.Witnesses = t.Peers.AppendWitnessContacts(nil, view.Routes...)
 	for _, peer := range request.Peers {
-		if t.IsRetired(peer) {
+		if t.Peers.IsRetired(peer) {
 			view.Retired = append(view.Retired, peer)
 		}
 	}
@@ -117,11 +145,8 @@ func (t *Table) GetView(caller protocol.Caller, request *protocol.GetView) (*pro
 }
 
 // MergeContacts stores the result of AppendContacts. It is only for a table that never gossips: a client's or a revoked peer's.
-func (t *Table) MergeContacts(contacts []protocol.PeerRecord) {
+func (p *Peers) MergeContacts(contacts []protocol.PeerRecord) {
 	for _, contact := range contacts {
-		t.MergePeer(contact)
+		p.MergePeer(contact)
 	}
 }
-
-// SetSettings stores the settings of a View in the partial table of a client, which gets no orders.
-func (t *Table) SetSettings(settings Settings) { t.effects.settings = settings }
