@@ -196,6 +196,8 @@ func TestPredecessorOfALostAdoptedStoreStaysOrphanedInTheNextGeneration(t *testi
 		c.assertTrue(group.ledger.GetRecovery().IsAwaitingWitness() && object.record.Label.Version > predecessor.Version,
 			"the record has %+v, expected the aborted store while a witness is awaited", object.record.Label.GetRef())
 
+		c.RunFor(5 * time.Second) // A holder that has become a witness hands the copy on.
+		receiver = c.getHolder(c.objects[0])
 		receiver.disk.corruptCopy(object.getCopyKey())
 		receiver.crashPeer(false)
 		delete(receiver.disk.copies, object.getCopyKey())

@@ -78,7 +78,11 @@ func TestDelayedChunkDoesNotCompleteAnotherSnapshotOfItsIndex(t *testing.T) {
 		var lastChunks []protocol.SnapshotChunk
 		var deliverFirst func()
 		var firstPosition protocol.Position
+		isCompared := false
 		c.Intercept = func(_, _ protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
+			if _, isOffer := envelope.Body.Message.(*protocol.Offer); isOffer && !isCompared {
+				return true // The learner's handoffs would advance the index.
+			}
 			chunk, isChunk := envelope.Body.Message.(*protocol.SnapshotChunk)
 			c.assertTrue(!isChunk || chunk.Offset > 0 || len(lastChunks) < 2, "the delayed chunk made the second snapshot fail")
 			if !isChunk || !chunk.IsLast || len(lastChunks) == 2 {
@@ -103,6 +107,7 @@ func TestDelayedChunkDoesNotCompleteAnotherSnapshotOfItsIndex(t *testing.T) {
 		c.assertTrue(firstPosition == c.oracle.groups[0].position && first.Offset == second.Offset && !slices.Equal(first.Data, second.Data),
 			"the last chunks have the positions %d and %d and the offsets %d and %d, expected that only their data differ",
 			firstPosition, c.oracle.groups[0].position, first.Offset, second.Offset)
+		isCompared = true
 		c.assertReplaced(followers[0], leader)
 	})
 }

@@ -51,6 +51,12 @@ func (h *host) restartWithZeroedLabel(ref protocol.CopyRef) {
 	h.startPeer()
 }
 
+// waitForKeptHolder returns the holder of the only kept copy, after a holder that has become a witness has handed it on.
+func (c *cluster) waitForKeptHolder() *host {
+	c.RunFor(15 * time.Second)
+	return c.hostsByID[c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].GetHolder()]
+}
+
 func TestBytesOfAKeptVersionWithAZeroedLabelStay(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
@@ -60,6 +66,7 @@ func TestBytesOfAKeptVersionWithAZeroedLabelStay(t *testing.T) {
 		c.destroyWitnesses()
 		c.endFaults()
 		c.requirePlan().requireFinish()
+		victim = c.waitForKeptHolder()
 		kept := c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].Label
 		victim.restartWithZeroedLabel(kept.GetRef())
 		c.RunFor(5 * time.Minute)
