@@ -80,7 +80,7 @@ func (e *evacuation) reportClearance(ctx context.Context) error {
 	if !progress.IsRunning {
 		table, _ := e.directory.ReadTable() // The peer would start with the same entries.
 		id := e.directory.Identity.ID
-		progress.IsRevoked, progress.IsDraining, progress.IsAlerted = table.IsRevoked(id), table.IsDraining(id), table.IsAlerted(id)
+		progress.IsRevoked, progress.IsDraining, progress.IsAlerted = table.Orders.IsRevoked(id), table.Orders.IsDraining(id), table.Peers.IsAlerted(id)
 	}
 	message := "This peer is back in service."
 	switch {

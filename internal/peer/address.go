@@ -26,7 +26,7 @@ func chooseAddress(settings datadir.Config, bound *net.TCPAddr, table *directory
 	}
 	host, _, _ := net.SplitHostPort(settings.Listen)
 	if bound.IP.IsUnspecified() {
-		if previous, isKnown := table.GetPeer(self); isKnown {
+		if previous, isKnown := table.Peers.GetPeer(self); isKnown {
 			host, _, _ = net.SplitHostPort(previous.Address)
 		} else {
 			host = findSourceHost(table)
@@ -37,7 +37,7 @@ func chooseAddress(settings datadir.Config, bound *net.TCPAddr, table *directory
 
 // chooseDefaultDomain returns the host of address. An alerted peer keeps its previous domain, which the alert may name.
 func chooseDefaultDomain(address string, table *directory.Table, self protocol.PeerID) string {
-	if previous, _ := table.GetPeer(self); previous.Domain != "" && table.IsAlerted(self) {
+	if previous, _ := table.Peers.GetPeer(self); previous.Domain != "" && table.Peers.IsAlerted(self) {
 		return previous.Domain
 	}
 	host, _, _ := net.SplitHostPort(address)
@@ -56,9 +56,9 @@ func (p *Peer) updateDefaultDomain() {
 func findSourceHost(table *directory.Table) string {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
-	for index := range min(table.GetUnexpiredCount(), routeLookupCount) {
+	for index := range min(table.Peers.GetUnexpiredCount(), routeLookupCount) {
 		// Connecting a UDP socket selects a route and sends nothing.
-		if conn, err := new(net.Dialer).DialContext(ctx, "udp", table.GetPeerAt(index).Address); err == nil {
+		if conn, err := new(net.Dialer).DialContext(ctx, "udp", table.Peers.GetPeerAt(index).Address); err == nil {
 			defer conn.Close()
 			return conn.LocalAddr().(*net.UDPAddr).IP.String()
 		}
@@ -68,7 +68,7 @@ func findSourceHost(table *directory.Table) string {
 
 // chooseReachability returns what a peer announces when it starts. A new peer has yet to show that it can be dialled.
 func chooseReachability(bound *net.TCPAddr, table *directory.Table, self protocol.PeerID) protocol.Reachability {
-	if previous, isKnown := table.GetPeer(self); isKnown && !bound.IP.IsLoopback() {
+	if previous, isKnown := table.Peers.GetPeer(self); isKnown && !bound.IP.IsLoopback() {
 		return previous.Reachability
 	}
 	return protocol.Reachability{IsOutboundOnly: !bound.IP.IsLoopback()}

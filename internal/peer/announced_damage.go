@@ -19,12 +19,12 @@ func (p *Peer) restoreAnnouncedDamage() {
 
 // listDamageSources returns dialable successors on the ring of IDs, so that peers which start together ask different ones.
 func (p *Peer) listDamageSources() (sources []protocol.PeerRecord) {
-	for id := range p.table.IterateRing(p.GetID() + 1) {
+	for id := range p.table.Peers.IterateRing(p.GetID() + 1) {
 		if len(sources) == damageSourceCount {
 			break
 		}
-		if id != p.GetID() && p.table.IsEligible(id) && !p.table.IsOutboundOnly(id) {
-			record, _ := p.table.GetPeer(id)
+		if id != p.GetID() && p.table.Peers.IsEligible(id) && !p.table.Peers.IsOutboundOnly(id) {
+			record, _ := p.table.Peers.GetPeer(id)
 			sources = append(sources, record)
 		}
 	}

@@ -32,7 +32,7 @@ func (p *Peer) maintainCertificate() {
 			request.Reply(refusal)
 			return
 		}
-		p.table.MergePeer(announcement.Record)
+		p.table.Peers.MergePeer(announcement.Record)
 		request.Reply(&protocol.Done{})
 	})
 	warnings := rate.Sometimes{Interval: expiryWarningInterval}
@@ -56,7 +56,7 @@ func (p *Peer) maintainCertificate() {
 
 // checkAnnouncement keeps an expired peer from retiring itself, which would give up its copies, and from returning after it has left.
 func checkAnnouncement(table *directory.Table, caller protocol.Caller, record protocol.PeerRecord) *protocol.Error {
-	known, _ := table.GetPeer(caller.ID)
+	known, _ := table.Peers.GetPeer(caller.ID)
 	switch {
 	case record.ID != caller.ID:
 		return protocol.NewError(protocol.CodeInvalid, "the record has ID %s, expected %s", record.ID, caller.ID)
@@ -73,7 +73,7 @@ func (p *Peer) announceRecord() {
 		if sentCount == ownRecordFanout {
 			break
 		}
-		if id != p.GetID() && !p.table.IsAbsent(id) {
+		if id != p.GetID() && !p.table.Peers.IsAbsent(id) {
 			r.Notify(id, &protocol.AnnounceRecord{Record: p.node.Gossip.GetSelf()})
 			sentCount++
 		}

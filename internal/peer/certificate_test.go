@@ -12,7 +12,7 @@ import (
 func TestRevocationIsNoDepartureInAnAnnouncement(t *testing.T) {
 	publicKey, privateKey, _ := ed25519.GenerateKey(nil)
 	table := directory.NewTable(directory.Archive{GroupCount: 1, OrderKey: publicKey})
-	table.MergePeer(protocol.PeerRecord{ID: 1, Revision: 1})
+	table.Peers.MergePeer(protocol.PeerRecord{ID: 1, Revision: 1})
 	testassert.RequireValue(table.MergeOrder(directory.SignOrder(privateKey, protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{1}})))
 	caller := protocol.Caller{ID: 1, Role: protocol.RolePeer, Standing: protocol.StandingExpired}
 	for state, isAccepted := range map[protocol.PeerState]bool{protocol.PeerDanger: true, protocol.PeerLeft: false} {
@@ -34,7 +34,7 @@ func TestExpiredPeerCannotAnnounceADepartureOrAReturn(t *testing.T) {
 		{protocol.StandingValid, protocol.PeerLeaving, protocol.PeerLeft, true},
 	} {
 		table := directory.NewTable(directory.Archive{GroupCount: 1})
-		table.MergePeer(protocol.PeerRecord{ID: 1, Revision: 1, State: testCase.known})
+		table.Peers.MergePeer(protocol.PeerRecord{ID: 1, Revision: 1, State: testCase.known})
 		caller := protocol.Caller{ID: 1, Role: protocol.RolePeer, Standing: testCase.standing}
 		if refusal := checkAnnouncement(table, caller, protocol.PeerRecord{ID: 1, Revision: 2, State: testCase.announced}); (refusal == nil) != testCase.isAccepted {
 			t.Errorf("%+v: the refusal is %v", testCase, refusal)

@@ -40,7 +40,7 @@ func (p *Peer) detectEarlierDeparture(change directory.Change) {
 	if change.Kind != directory.ChangePeer || change.Peer != p.GetID() || p.hasDepartedEarlier.Load() {
 		return
 	}
-	record, _ := p.table.GetPeer(p.GetID())
+	record, _ := p.table.Peers.GetPeer(p.GetID())
 	if !isAuthenticDeparture(record, p.departureRevision) || p.node != nil && p.node.Gossip.GetSelf().State == protocol.PeerLeft {
 		return
 	}

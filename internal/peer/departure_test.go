@@ -16,10 +16,10 @@ func TestDepartureRevisionSurvivesExpiryAndNeedsTheKey(t *testing.T) {
 		return testassert.RequireValue(computeDepartureRevision(testassert.RequireValue(authority.Issue(subject, time.Now()))))
 	}
 	revision, table := createRevision(), directory.NewTable(directory.Archive{GroupCount: 1})
-	table.MergePeer(protocol.PeerRecord{ID: subject.ID, Address: "host:1", Revision: revision, State: protocol.PeerLeft, AbsentSince: 1})
-	table.ExpirePeer(subject.ID)
-	table.MergePeer(protocol.PeerRecord{ID: subject.ID, Address: "host:1", Revision: uint64(protocol.NewTimestamp(time.Now()))})
-	record, _ := table.GetPeer(subject.ID)
+	table.Peers.MergePeer(protocol.PeerRecord{ID: subject.ID, Address: "host:1", Revision: revision, State: protocol.PeerLeft, AbsentSince: 1})
+	table.Peers.ExpirePeer(subject.ID)
+	table.Peers.MergePeer(protocol.PeerRecord{ID: subject.ID, Address: "host:1", Revision: uint64(protocol.NewTimestamp(time.Now()))})
+	record, _ := table.Peers.GetPeer(subject.ID)
 	if !record.IsExpired() || !isAuthenticDeparture(record, revision) {
 		t.Errorf("the record is %+v, expected the expired departure with revision %d", record, revision)
 	}

@@ -48,9 +48,9 @@ func (p *Peer) refuseDuplicateStart() error {
 
 func getOwnRecord(table *directory.Table, id protocol.PeerID) *protocol.OwnRecord {
 	own := &protocol.OwnRecord{}
-	own.Record, _ = table.GetPeer(id)
+	own.Record, _ = table.Peers.GetPeer(id)
 	for _, relay := range own.Record.Reachability.Relays {
-		if record, isKnown := table.GetPeer(relay); isKnown {
+		if record, isKnown := table.Peers.GetPeer(relay); isKnown {
 			own.Relays = append(own.Relays, record)
 		}
 	}
@@ -205,11 +205,11 @@ func (m *duplicateMonitor) attachToRendezvous(relays []protocol.PeerRecord) {
 // getRendezvousRecord returns a record of id that is reached through the first dialable and eligible peers after it.
 func getRendezvousRecord(table *directory.Table, id protocol.PeerID) *protocol.OwnRecord {
 	own := &protocol.OwnRecord{Record: protocol.PeerRecord{ID: id, Reachability: protocol.Reachability{IsOutboundOnly: true}}}
-	for candidate := range table.IterateRing(id + 1) {
-		if candidate == id || !table.IsEligible(candidate) || table.IsOutboundOnly(candidate) {
+	for candidate := range table.Peers.IterateRing(id + 1) {
+		if candidate == id || !table.Peers.IsEligible(candidate) || table.Peers.IsOutboundOnly(candidate) {
 			continue
 		}
-		record, _ := table.GetPeer(candidate)
+		record, _ := table.Peers.GetPeer(candidate)
 		own.Record.Reachability.Relays[len(own.Relays)] = candidate
 		if own.Relays = append(own.Relays, record); len(own.Relays) == protocol.RelayCount {
 			break

@@ -19,7 +19,7 @@ func (p *Peer) handleDialBack(request reactor.Request, query *protocol.DialBack)
 	}
 	origin, address := p.host.GetRemoteAddress(), query.DialAddress
 	reply := &protocol.DialBackResult{Host: origin.Addr().String(), Port: origin.Port(), Time: p.host.Reactor.Clock.GetWallTime()}
-	switch record, _ := p.table.GetPeer(request.Caller.ID); {
+	switch record, _ := p.table.Peers.GetPeer(request.Caller.ID); {
 	case query.DialPort != 0:
 		address = netip.AddrPortFrom(origin.Addr(), query.DialPort).String()
 	case address == "":

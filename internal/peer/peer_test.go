@@ -11,7 +11,7 @@ import (
 
 func TestChooseAddress(t *testing.T) {
 	table := directory.NewTable(directory.Archive{GroupCount: 1})
-	table.MergePeer(protocol.PeerRecord{ID: 1, Address: "peer.example:7100"})
+	table.Peers.MergePeer(protocol.PeerRecord{ID: 1, Address: "peer.example:7100"})
 	for expected, settings := range map[string]datadir.Config{
 		"router.example:9":  {Listen: ":0", Advertise: "router.example:9"},
 		"192.0.2.1:7200":    {Listen: "192.0.2.1:0"},

@@ -24,8 +24,8 @@ func (p *Peer) addStableContacts(addresses []string) {
 			}
 			isFound.Store(true)
 			p.host.Run(func() {
-				if _, isKnown := p.table.GetPeer(id); !isKnown && id != p.GetID() {
-					p.table.MergePeer(protocol.PeerRecord{ID: id, Address: address}) // Revision 0 yields to the peer's own record.
+				if _, isKnown := p.table.Peers.GetPeer(id); !isKnown && id != p.GetID() {
+					p.table.Peers.MergePeer(protocol.PeerRecord{ID: id, Address: address}) // Revision 0 yields to the peer's own record.
 				}
 			})
 		})

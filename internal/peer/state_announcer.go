@@ -90,7 +90,7 @@ func (a *stateAnnouncer) runRound(announcement *stateAnnouncement, roundCount in
 func (a *stateAnnouncer) chooseRecipients(hasFailed bool) []protocol.PeerID {
 	p := a.peer
 	isExcluded := func(id protocol.PeerID) bool {
-		return id == p.GetID() || p.table.IsRetired(id) || slices.Contains(a.current.confirmers, id)
+		return id == p.GetID() || p.table.Peers.IsRetired(id) || slices.Contains(a.current.confirmers, id)
 	}
 	recipients := slices.DeleteFunc(p.node.Gossip.ListNeighbors(), isExcluded)
 	if !hasFailed && len(recipients) >= stateConfirmationCount {
@@ -98,7 +98,7 @@ func (a *stateAnnouncer) chooseRecipients(hasFailed bool) []protocol.PeerID {
 	}
 	limit := len(recipients) + randomRecipientCount
 	for id := range membership.DrawPeers(p.host.Reactor.Random, p.table) {
-		if len(recipients) < limit && !isExcluded(id) && !p.table.IsAbsent(id) && !slices.Contains(recipients, id) {
+		if len(recipients) < limit && !isExcluded(id) && !p.table.Peers.IsAbsent(id) && !slices.Contains(recipients, id) {
 			recipients = append(recipients, id)
 		}
 	}

@@ -41,11 +41,11 @@ type tableSaver struct {
 }
 
 func (p *Peer) startTableSaver() *tableSaver {
-	self, _ := p.table.GetPeer(p.GetID())
+	self, _ := p.table.Peers.GetPeer(p.GetID())
 	s := &tableSaver{peer: p, self: self, generations: map[protocol.GroupID]protocol.Generation{}}
 	s.timer, s.orderTimer = p.host.Reactor.NewTimer(s.saveTable), p.host.Reactor.NewTimer(s.saveOrders)
 	if !p.disk.HasOrderFile() {
-		s.tableOrderCount = p.table.GetOrderCount()
+		s.tableOrderCount = p.table.Orders.GetOrderCount()
 	}
 	p.table.Observe(s.handleChange)
 	p.table.ObserveContacts(func() {
@@ -61,10 +61,10 @@ func (s *tableSaver) handleChange(change directory.Change) {
 	}
 	isUrgent := false
 	if change.Kind == directory.ChangePeer && change.Peer == s.peer.GetID() {
-		self, _ := s.peer.table.GetPeer(change.Peer)
+		self, _ := s.peer.table.Peers.GetPeer(change.Peer)
 		isUrgent, s.self = self.Address != s.self.Address || self.Reachability != s.self.Reachability, self
 	}
-	if generation := s.peer.table.GetRoute(change.Group).Position.GetGeneration(); change.Kind == directory.ChangeRoute && generation > s.generations[change.Group] {
+	if generation := s.peer.table.Routes.GetRoute(change.Group).Position.GetGeneration(); change.Kind == directory.ChangeRoute && generation > s.generations[change.Group] {
 		isUrgent, s.generations[change.Group] = true, generation
 	}
 	s.isDirty = true
@@ -72,7 +72,7 @@ func (s *tableSaver) handleChange(change directory.Change) {
 		s.timer.RunWithin(urgentSaveDelay)
 	} else if !s.timer.IsRunning() {
 		table := s.peer.table
-		delay := max(minSaveDelay, time.Duration(table.GetUnexpiredCount())*saveDelayPerRecord+time.Duration(table.GetIDCount())*saveDelayPerID)
+		delay := max(minSaveDelay, time.Duration(table.Peers.GetUnexpiredCount())*saveDelayPerRecord+time.Duration(table.Peers.GetIDCount())*saveDelayPerID)
 		s.timer.Reset(s.peer.host.Reactor.AddJitter(delay))
 	}
 }
@@ -125,7 +125,7 @@ func (s *tableSaver) saveTable() {
 		s.timer.Reset(urgentSaveDelay)
 		return
 	}
-	retention, orderCount := s.getDueRetention(), s.peer.table.GetOrderCount()
+	retention, orderCount := s.getDueRetention(), s.peer.table.Orders.GetOrderCount()
 	encoded := s.peer.disk.EncodeTable(s.peer.table, retention)
 	s.isDirty, s.retention = false, min(s.retention, retention)
 	s.startWrite(&s.waiters, func() error { return s.peer.disk.SaveTable(encoded) }, func(err error) {
@@ -150,7 +150,7 @@ func (s *tableSaver) saveOrders() {
 	}
 	skippedCount := s.tableOrderCount
 	if s.getDueRetention() == datadir.RetainNone {
-		skippedCount = s.peer.table.GetOrderCount()
+		skippedCount = s.peer.table.Orders.GetOrderCount()
 	}
 	encoded := s.peer.table.EncodeOrders(skippedCount)
 	s.startWrite(&s.orderWaiters, func() error { return s.peer.disk.SaveOrders(encoded) }, func(error) {})

@@ -10,6 +10,7 @@ import (
 	"custody/client"
 	"custody/internal/bench/testbed"
 	"custody/internal/core/directory"
+	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
 )
 
@@ -80,14 +81,14 @@ func (e *experiment) listRunningPeers() []*testbed.Peer {
 
 func (e *experiment) setRotation(ctx context.Context, value string) error {
 	return e.giveOrder(ctx, func(saved *directory.Table, _ client.PeerID) bool {
-		return saved.GetSettings().RotationPaused == (value == "paused")
+		return saved.Orders.GetSettings().RotationPaused == (value == "paused")
 	}, "settings", "set", "rotation="+value)
 }
 
 // revokeUnusedID revokes an ID that no peer has, as for a lost invitation.
 func (e *experiment) revokeUnusedID(ctx context.Context) error {
 	const id client.PeerID = 1
-	return e.giveOrder(ctx, func(saved *directory.Table, _ client.PeerID) bool { return saved.IsRevoked(id) }, "revoke", id.String(), "--force")
+	return e.giveOrder(ctx, func(saved *directory.Table, _ client.PeerID) bool { return saved.Orders.IsRevoked(id) }, "revoke", id.String(), "--force")
 }
 
 // raiseAlert records nothing if other faults make the command fail.
@@ -104,7 +105,8 @@ func (e *experiment) raiseAlert(ctx context.Context, peers []*testbed.Peer, list
 		return err
 	}
 	confirming := slices.DeleteFunc(report.Peers, func(id client.PeerID) bool { return slices.Contains(report.Unconfirmed, id) })
-	return e.recordOrder(ctx, confirmedOrder{Command: "alert", ConfirmingPeers: confirming}, peers, (*directory.Table).IsAlerted)
+	isAlerted := func(table *directory.Table, id protocol.PeerID) bool { return table.Peers.IsAlerted(id) }
+	return e.recordOrder(ctx, confirmedOrder{Command: "alert", ConfirmingPeers: confirming}, peers, isAlerted)
 }
 
 // checkOrders does not count the disks for an alert, because other faults may replace them meanwhile.

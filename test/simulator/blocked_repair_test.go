@@ -76,7 +76,7 @@ func TestAbsentPeerThatRestartsWithALowerRevisionLearnsOfItsLostCopies(t *testin
 		c.RunFor(5 * time.Minute) // The leader no longer repeats its notifications about the first start.
 		holder.crashPeer(true)
 		c.waitForCondition(2*time.Minute, "every peer lists the holder as absent", func() bool {
-			return !slices.ContainsFunc(c.listRunningHosts(), func(h *host) bool { return !h.table.IsAbsent(holder.record.ID) })
+			return !slices.ContainsFunc(c.listRunningHosts(), func(h *host) bool { return !h.table.Peers.IsAbsent(holder.record.ID) })
 		})
 		// On an empty disk the revision comes from the clock, which is behind.
 		holder.record.Revision, holder.tableFile = holder.record.Revision-revisionsPerBoot-100, nil

@@ -133,10 +133,10 @@ func (c *cluster) createTable(contacts []protocol.PeerRecord) *directory.Table {
 		c.assertNoError(err)
 	}
 	for _, record := range contacts {
-		table.MergePeer(record)
+		table.Peers.MergePeer(record)
 	}
 	for _, route := range c.bootstrapRoutes {
-		table.MergeRoute(route)
+		table.Routes.MergeRoute(route)
 	}
 	return table
 }
@@ -144,9 +144,9 @@ func (c *cluster) createTable(contacts []protocol.PeerRecord) *directory.Table {
 // startProcess starts a process that dials the addresses in table.
 func (c *cluster) startProcess(caller protocol.Caller, address string, table *directory.Table) *simnet.Process {
 	process := c.StartProcess(caller, address)
-	process.IsRevoked = table.IsRevoked
+	process.IsRevoked = table.Orders.IsRevoked
 	process.ResolveAddress = func(id protocol.PeerID) string {
-		record, _ := table.GetPeer(id)
+		record, _ := table.Peers.GetPeer(id)
 		return record.Address
 	}
 	return process

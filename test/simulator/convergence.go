@@ -102,7 +102,7 @@ func (c *cluster) checkDamageReports() error {
 // checkQuiescence checks P3: no transfer is pending, and the disks have each current copy and nothing else.
 func (c *cluster) checkQuiescence() error {
 	for _, h := range c.listRunningHosts() {
-		if !h.table.GetSettings().RotationPaused {
+		if !h.table.Orders.GetSettings().RotationPaused {
 			return fmt.Errorf("peer %s has not received the order to pause rotation", h)
 		}
 		for _, key := range h.disk.listCopyKeys() {

@@ -34,7 +34,7 @@ func (c *cluster) downgradeHosts(hosts ...*host) {
 	}
 	c.waitForCondition(2*time.Minute, "every peer knows the downgrades", func() bool {
 		return !slices.ContainsFunc(c.hosts, func(observer *host) bool {
-			return slices.ContainsFunc(hosts, func(h *host) bool { return observer.table.GetSupportedFormat(h.record.ID) != protocol.FormatBase })
+			return slices.ContainsFunc(hosts, func(h *host) bool { return observer.table.Peers.GetSupportedFormat(h.record.ID) != protocol.FormatBase })
 		})
 	})
 }

@@ -33,7 +33,7 @@ func TestOrderIsDurableBeforeItIsConfirmed(t *testing.T) {
 		order := c.signOrder(protocol.Order{Kind: protocol.OrderAlert, Peers: []protocol.PeerID{h.record.ID}})
 		callAsAdministrator(c, h, &protocol.DirectoryEntries{Orders: []protocol.SignedOrder{order}}, func(*protocol.Done) {
 			saved := c.createTable(h.contacts)
-			c.assertTrue(saved.MergeEncoded(h.tableFile) == nil && saved.IsAlerted(h.record.ID), "the directory file lacks the confirmed order")
+			c.assertTrue(saved.MergeEncoded(h.tableFile) == nil && saved.Peers.IsAlerted(h.record.ID), "the directory file lacks the confirmed order")
 		})
 	})
 }

@@ -30,8 +30,8 @@ func (c *cluster) addDepartedPeers(count int) {
 		report.AbsentSince = simnet.WallClockOrigin - absenceDuration
 		for _, h := range c.hosts {
 			h.process.Run(func() {
-				h.table.MergePeer(record)
-				h.table.MergePeer(report)
+				h.table.Peers.MergePeer(record)
+				h.table.Peers.MergePeer(report)
 			})
 		}
 	}
@@ -54,11 +54,11 @@ func TestOnlyTheTableRetainsAbsentIDs(t *testing.T) {
 		c.loadObjects(smallObjectSize)
 		c.addDepartedPeers(waveSize)
 		peerBaseline, tableBaseline := c.measureSizes()
-		baselineIDCount := c.hosts[0].table.GetIDCount()
+		baselineIDCount := c.hosts[0].table.Peers.GetIDCount()
 		for range *departedPeerCount / waveSize {
 			c.addDepartedPeers(waveSize)
 		}
-		addedCount := float64(c.hosts[0].table.GetIDCount() - baselineIDCount)
+		addedCount := float64(c.hosts[0].table.Peers.GetIDCount() - baselineIDCount)
 		peerSize, tableSize := c.measureSizes()
 		peerGrowth, tableGrowth := (peerSize-peerBaseline)/addedCount, (tableSize-tableBaseline)/addedCount
 		t.Logf("each of %.0f IDs takes %.2f bytes in a peer, and %.2f in a table", addedCount, peerGrowth, tableGrowth)

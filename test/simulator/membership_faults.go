@@ -57,7 +57,7 @@ func (h *host) blockDialling() (undo func()) {
 	process.ResolveAddress = func(protocol.PeerID) string { return "" }
 	return func() {
 		process.ResolveAddress = func(id protocol.PeerID) string {
-			record, _ := table.GetPeer(id)
+			record, _ := table.Peers.GetPeer(id)
 			return record.Address
 		}
 	}
@@ -68,7 +68,7 @@ func (h *host) addVanishedPeers(count int) {
 	for range count {
 		id := protocol.PeerID(h.cluster.Random.Uint64())
 		h.process.Run(func() {
-			h.table.MergePeer(protocol.PeerRecord{ID: id, Revision: 1, Address: fmt.Sprintf("%s:7100", id)})
+			h.table.Peers.MergePeer(protocol.PeerRecord{ID: id, Revision: 1, Address: fmt.Sprintf("%s:7100", id)})
 		})
 	}
 }

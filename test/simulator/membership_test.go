@@ -206,7 +206,7 @@ func TestBalancingKeepsSmallFailureDomainsWithinTwiceTheirShare(t *testing.T) {
 		}
 		c.RunFor(90 * time.Second)
 		for _, h := range c.hosts[:smallDomainCount] {
-			count := h.table.GetReplicaCount(h.record.ID)
+			count := h.table.Routes.GetReplicaCount(h.record.ID)
 			c.assertTrue(count > shareCount && count <= 2*shareCount, "peer %s has %d replicas, and its share is %d", h, count, shareCount)
 		}
 	})

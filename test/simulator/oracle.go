@@ -292,7 +292,7 @@ func (o *oracle) recordDurableCopy(h *host, ref protocol.CopyRef) {
 
 // isUninformed reports whether a host was given up, and does not know it. The clients' history judges what it does.
 func (h *host) isUninformed() bool {
-	return h.isGivenUp && !h.table.IsRevoked(h.record.ID) && h.table.GetRoute(0).Position.GetGeneration() == 0
+	return h.isGivenUp && !h.table.Orders.IsRevoked(h.record.ID) && h.table.Routes.GetRoute(0).Position.GetGeneration() == 0
 }
 
 // checkWipe checks that a copy is neither current nor pending, and can never become either.

@@ -129,7 +129,7 @@ func (o *oracle) isLastCopy(h *host, ref protocol.CopyRef) bool {
 	for _, key := range slices.Backward(o.versionCopies[getVersionKey(ref)]) {
 		isCounted := o.durableCopies[key].disk.checkCopy(protocol.CopyRef{Object: key.object, Transfer: key.transfer}) == protocol.CodeOK
 		if !isCounted && o.lostCopies[key] {
-			isCounted = o.verifiedCopies[key] && protocol.Position(key.transfer).GetGeneration() >= h.table.GetRoute(o.cluster.getGroup(key.object)).Position.GetGeneration()
+			isCounted = o.verifiedCopies[key] && protocol.Position(key.transfer).GetGeneration() >= h.table.Routes.GetRoute(o.cluster.getGroup(key.object)).Position.GetGeneration()
 		}
 		if isCounted && key != getCopyKey(ref) {
 			return false

@@ -240,7 +240,7 @@ func TestStarvedCPUsCauseNoElectionReplacementOrFault(t *testing.T) {
 			c.RunFor(100 * time.Millisecond)
 			c.assertTrue(countChanges() == initialChangeCount, "a group had an election or replaced a witness")
 			for _, h := range c.hosts {
-				c.assertTrue(h.table.GetEligibleCount() == c.peerCount, "peer %s takes a peer for faulty or absent; its own fault is %q", h, h.node.Gossip.GetSelf().Fault)
+				c.assertTrue(h.table.Peers.GetEligibleCount() == c.peerCount, "peer %s takes a peer for faulty or absent; its own fault is %q", h, h.node.Gossip.GetSelf().Fault)
 			}
 		}
 		c.assertTrue(c.counts["handoff committed"] > initialHandoffCount, "no handoff was committed")

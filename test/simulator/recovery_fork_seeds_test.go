@@ -250,7 +250,7 @@ func (c *cluster) sendUnpreparedStream(sender *client) {
 		label.Version = protocol.Version(label.Transfer)
 	}
 	c.recordEvent("unprepared stream", "copy", label.GetRef(), "receiver", receiver)
-	sender.table.MergePeer(receiver.record)
+	sender.table.Peers.MergePeer(receiver.record)
 	header := protocol.StreamHeader{Transfer: label.Transfer, Purpose: protocol.PurposeStore, Labels: []protocol.Label{label}}
 	sender.process.Run(func() {
 		c.openStream(sender.process, receiver.record.ID, header, func(int) bool { return true }, func(protocol.Message, error) {})

@@ -29,13 +29,13 @@ func (c *cluster) startRecovery(contact *host, options recovery.Options) *recove
 
 func (c *cluster) startRecoveryOn(administrator *client, contact *host, options recovery.Options) *recoveryRun {
 	r := &recoveryRun{client: administrator, isRunningStep: true}
-	r.table.MergePeer(contact.record)
+	r.table.Peers.MergePeer(contact.record)
 	r.process.Run(func() {
 		directory.Synchronize(r.process.Reactor, r.table, contact.record.ID, func(error) { r.isRunningStep = false })
 	})
 	r.waitForStepEnd()
 	revocation := protocol.Order{Kind: protocol.OrderRevoke}
-	for _, h := range c.listHosts(func(h *host) bool { return h.isDestroyed && !r.table.IsRevoked(h.record.ID) }) {
+	for _, h := range c.listHosts(func(h *host) bool { return h.isDestroyed && !r.table.Orders.IsRevoked(h.record.ID) }) {
 		revocation.Peers = append(revocation.Peers, h.record.ID)
 	}
 	if len(revocation.Peers) > 0 {

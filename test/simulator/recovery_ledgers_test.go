@@ -263,7 +263,7 @@ func TestStreamThatDiffersFromItsPrepareStoreLeavesNoCopy(t *testing.T) {
 			label := protocol.Label{Object: c.objects[1], Transfer: prepared.Transfer, Version: protocol.Version(prepared.Transfer), Size: smallObjectSize, Digest: value(100).getDigest()}
 			forgeLabel(&label)
 			header, isEnded := protocol.StreamHeader{Transfer: label.Transfer, Purpose: protocol.PurposeStore, Labels: []protocol.Label{label}}, false
-			depositor.table.MergePeer(c.hostsByID[prepared.Receiver].record)
+			depositor.table.Peers.MergePeer(c.hostsByID[prepared.Receiver].record)
 			depositor.process.Run(func() {
 				c.openStream(depositor.process, prepared.Receiver, header, func(int) bool { return true }, func(protocol.Message, error) { isEnded = true })
 			})

@@ -85,7 +85,7 @@ func startMockArchive(t *testing.T) (a *mockArchive, awakeCount int) {
 	for index := range records {
 		id := protocol.PeerID(a.Random.Uint64())
 		records[index].ID = id
-		a.table.MergePeer(records[index])
+		a.table.Peers.MergePeer(records[index])
 		if index < fullPeerCount/6 {
 			revocation.Peers = append(revocation.Peers, id)
 		} else if index%3 != 0 {
@@ -96,7 +96,7 @@ func startMockArchive(t *testing.T) (a *mockArchive, awakeCount int) {
 	_, err := a.table.MergeOrder(signer.signOrder(revocation))
 	testassert.RequireNoError(t, err)
 	for _, route := range witness.PlanBootstrapRoutes(records, fullGroupCount, 5, a.Random) {
-		a.table.MergeRoute(route)
+		a.table.Routes.MergeRoute(route)
 		a.isLost[route.Group] = len(slices.DeleteFunc(route.Members, func(member protocol.Member) bool { return isAwake[member.Peer] })) >= 3
 	}
 	return a, len(isAwake)

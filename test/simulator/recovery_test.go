@@ -30,7 +30,7 @@ func (c *cluster) recoverGroup(bootstrapMember *host) *client {
 		request := &protocol.RecoverGroup{Generation: replaced + 1, AcceptsLostWrites: true}
 		reactor.Call(administrator.process.Reactor, bootstrapMember.record.ID, request, time.Second, func(route *protocol.Route, err error) {
 			c.assertNoError(err)
-			administrator.table.MergeRoute(*route)
+			administrator.table.Routes.MergeRoute(*route)
 		})
 	})
 	_, err := requestGroup[*protocol.GroupStatus](c, administrator, &protocol.GetGroupStatus{})

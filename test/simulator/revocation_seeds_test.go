@@ -116,7 +116,7 @@ func (s *revocationScenario) injectFaults() {
 	s.RunFor(s.DrawDuration(0, 15*time.Second))
 	s.stopFaults()
 	s.waitForCondition(repairTimeout, "every peer knows that the alerts have ended", func() bool {
-		return !slices.ContainsFunc(s.hosts, func(h *host) bool { return h.table.IsAlerted(h.record.ID) })
+		return !slices.ContainsFunc(s.hosts, func(h *host) bool { return h.table.Peers.IsAlerted(h.record.ID) })
 	})
 }
 
@@ -393,7 +393,7 @@ func TestRevokedPeerIgnoresALateCopyStatusOfItsFormerWitnesses(t *testing.T) {
 			return isHeld
 		})
 		c.assertTrue(c.RunUntil(time.Minute, func() bool { return isHeld }), "no revoked witness has called the copy obsolete")
-		revocation, _ := c.findRunningHost(s.absent...).table.GetRevocation(holder.record.ID)
+		revocation, _ := c.findRunningHost(s.absent...).table.Orders.GetRevocation(holder.record.ID)
 		holder.saveOrder(revocation)
 		deliverHeld()
 		c.RunFor(5 * time.Second)

@@ -113,7 +113,7 @@ func TestLargeOrderReachesEachPeerAboutOnce(t *testing.T) {
 		})
 		c.issueOrder(order)
 		c.RunFor(2 * time.Second)
-		c.assertTrue(len(c.listHosts(func(h *host) bool { return !h.table.IsAlerted(order.Peers[0]) })) == 0, "a peer lacks the order after 2s")
+		c.assertTrue(len(c.listHosts(func(h *host) bool { return !h.table.Peers.IsAlerted(order.Peers[0]) })) == 0, "a peer lacks the order after 2s")
 		c.assertTrue(*pushCount <= 3*size.peerCount, "%d peers got %d copies of the order, expected at most 3 each", size.peerCount, *pushCount)
 	})
 }

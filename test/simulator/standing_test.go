@@ -132,7 +132,7 @@ func TestOnlyWitnessesRenewTheirLeasesAndAskOnlyAMajority(t *testing.T) {
 		}
 		c.RunFor(time.Minute)
 		for _, h := range c.hosts {
-			actual, expected := len(askedPeers[h.record.ID]), min(h.table.GetReplicaCount(h.record.ID), 1)*(directory.SampleSize/2+1)
+			actual, expected := len(askedPeers[h.record.ID]), min(h.table.Routes.GetReplicaCount(h.record.ID), 1)*(directory.SampleSize/2+1)
 			c.assertTrue(actual == expected, "peer %s asked %d peers, expected %d", h, actual, expected)
 		}
 	})
@@ -160,7 +160,7 @@ func TestNewWitnessGetsALeaseAfterASlowFirstCheck(t *testing.T) {
 	t.Parallel()
 	runScript(t, shape{peerCount: 100, groupCount: 8, witnessCount: 5, objectCount: 1, epoch: time.Hour}, func(c *cluster) {
 		c.RunFor(time.Minute)
-		holders := c.listHosts(func(h *host) bool { return h.table.GetReplicaCount(h.record.ID) == 0 })
+		holders := c.listHosts(func(h *host) bool { return h.table.Routes.GetReplicaCount(h.record.ID) == 0 })
 		viewCounts, delayEndsAt := map[protocol.PeerID]int{}, c.GetNow()+10*time.Second
 		c.Intercept = func(_, to protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
 			if _, isView := envelope.Body.Message.(*protocol.View); !isView || c.GetNow() > delayEndsAt {
@@ -177,7 +177,7 @@ func TestNewWitnessGetsALeaseAfterASlowFirstCheck(t *testing.T) {
 		c.RunFor(time.Minute)
 		c.listWitnesses()[0].setState(protocol.PeerDanger)
 		c.RunFor(time.Minute)
-		recruits := slices.DeleteFunc(holders, func(h *host) bool { return h.table.GetReplicaCount(h.record.ID) == 0 })
+		recruits := slices.DeleteFunc(holders, func(h *host) bool { return h.table.Routes.GetReplicaCount(h.record.ID) == 0 })
 		c.assertTrue(len(recruits) > 0, "no restarted peer became a witness")
 		caller, isConnected := c.listWitnesses()[0].process, false
 		caller.Run(func() {

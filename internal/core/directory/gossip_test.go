@@ -42,7 +42,7 @@ func (c *testCluster) startProcess(caller protocol.Caller, address string, conta
 	peer := &testPeer{process: c.StartProcess(caller, address), table: NewTable(testArchive)}
 	_ = peer.table.mergeEntries(&protocol.DirectoryEntries{Peers: contacts})
 	peer.process.ResolveAddress = func(id protocol.PeerID) string {
-		record, _ := peer.table.GetPeer(id)
+		record, _ := peer.table.Peers.GetPeer(id)
 		return record.Address
 	}
 	return peer
@@ -91,7 +91,7 @@ func (c *testCluster) waitForConvergence(subject string, timeout time.Duration) 
 }
 
 func (p *testPeer) mergeRoute(route protocol.Route) {
-	p.process.Run(func() { p.table.MergeRoute(route) })
+	p.process.Run(func() { p.table.Routes.MergeRoute(route) })
 }
 
 func TestGossipAmong2000Peers(t *testing.T) {
@@ -162,7 +162,7 @@ func TestGossipSurvivesLossAndMassFailure(t *testing.T) {
 		c.peers[0].gossip.UpdateSelf(func(self *protocol.PeerRecord) { self.State = protocol.PeerDanger })
 	})
 	c.waitForConvergence("80% crashed, 10% loss", 3*time.Minute)
-	if !c.peers[39].table.IsEvacuating(c.peers[0].process.Caller.ID) {
+	if !c.peers[39].table.Peers.IsEvacuating(c.peers[0].process.Caller.ID) {
 		t.Error("the danger report did not spread")
 	}
 }
@@ -179,7 +179,7 @@ func TestRolledBackPeerRaisesItsRevision(t *testing.T) {
 	c.peers[0] = c.startPeer(self, createRecords(8))
 	c.waitForConvergence("rollback", 5*time.Second)
 	self.Revision = 53 // A step of 1 would pass for the refutation of an absence.
-	if actual, _ := c.peers[5].table.GetPeer(self.ID); actual != self {
+	if actual, _ := c.peers[5].table.Peers.GetPeer(self.ID); actual != self {
 		t.Errorf("record = %+v, expected %+v", actual, self)
 	}
 }
@@ -199,8 +199,8 @@ func TestBulkChangeIsPagedAndOverflowsIntoAntiEntropy(t *testing.T) {
 	c.peers[3].process.Run(func() { _ = c.peers[3].table.mergeEntries(&protocol.DirectoryEntries{Peers: records}) })
 	c.waitForConvergence("bulk change", 15*time.Second)
 	administrator := c.startClient(protocol.RoleAdministrator)
-	if c.synchronizeClient(administrator); administrator.table.GetIDCount() != 12000 {
-		t.Errorf("client has %d peers, expected 12000", administrator.table.GetIDCount())
+	if c.synchronizeClient(administrator); administrator.table.Peers.GetIDCount() != 12000 {
+		t.Errorf("client has %d peers, expected 12000", administrator.table.Peers.GetIDCount())
 	}
 }
 

@@ -60,7 +60,7 @@ func TestOnlyEarlierOrdersOfARevokedAdministratorStand(t *testing.T) {
 	expected := NewTable(a.archive)
 	testassert.RequireNoError(t, expected.mergeEntries(&entries))
 	revocation := newOrder(protocol.OrderRevoke, 101)
-	revocation.UpheldOrders = expected.ListUpheldOrders(revocation.Peers)
+	revocation.UpheldOrders = expected.Orders.ListUpheldOrders(revocation.Peers)
 	entries.Orders = append(entries.Orders, a.signer.SignOrder(revocation), remaining.SignOrder(newOrder(protocol.OrderDrain, 3)))
 	testassert.RequireNoError(t, expected.mergeEntries(&entries))
 	for _, backdated := range []protocol.SignedOrder{stolen.SignOrder(newOrder(protocol.OrderRevoke, 4)), SignOrder(orderKey, newOrder(protocol.OrderAlert, 4))} {
@@ -79,10 +79,10 @@ func TestOnlyEarlierOrdersOfARevokedAdministratorStand(t *testing.T) {
 		testassert.RequireNoError(t, reloaded.MergeEncoded(merged.Encode()))
 		for _, table := range []*Table{merged, reloaded} {
 			conditions := []bool{
-				table.GetDigest() == expected.GetDigest(), table.GetEligibleCount() == 1,
-				table.IsRevoked(1), table.IsAlerted(2), table.IsDraining(3), table.IsEligible(4),
-				table.IsCallerRevoked(protocol.Caller{ID: 101, Role: protocol.RoleAdministrator}),
-				!table.IsCallerRevoked(protocol.Caller{ID: 102, Role: protocol.RoleAdministrator}),
+				table.GetDigest() == expected.GetDigest(), table.Peers.GetEligibleCount() == 1,
+				table.Orders.IsRevoked(1), table.Peers.IsAlerted(2), table.Orders.IsDraining(3), table.Peers.IsEligible(4),
+				table.Orders.IsCallerRevoked(protocol.Caller{ID: 101, Role: protocol.RoleAdministrator}),
+				!table.Orders.IsCallerRevoked(protocol.Caller{ID: 102, Role: protocol.RoleAdministrator}),
 			}
 			if slices.Contains(conditions, false) {
 				t.Fatalf("conditions are %v, expected all to hold in any order of arrival", conditions)
@@ -100,8 +100,8 @@ func TestSettingsOrdersWithDifferentKeysBothApply(t *testing.T) {
 	} {
 		testassert.RequireValue(table.MergeOrder(SignOrder(orderKey, order)))
 	}
-	if expected := (Settings{Epoch: time.Hour, RotationPaused: true}); table.GetSettings() != expected {
-		t.Errorf("settings are %+v, expected %+v", table.GetSettings(), expected)
+	if expected := (Settings{Epoch: time.Hour, RotationPaused: true}); table.Orders.GetSettings() != expected {
+		t.Errorf("settings are %+v, expected %+v", table.Orders.GetSettings(), expected)
 	}
 }
 
@@ -124,8 +124,8 @@ func TestRevokedSetIsExact(t *testing.T) {
 	for range 600 * orderCount {
 		// The second ID has the same bucket and tag.
 		id := protocol.PeerID(random.Uint64())
-		signed, isRevoked := table.GetRevocation(id)
-		if !isRevoked || table.IsRevoked(id^1<<63) || !slices.Contains(testassert.RequireValue(decodeOrder(signed)).Peers, id) {
+		signed, isRevoked := table.Orders.GetRevocation(id)
+		if !isRevoked || table.Orders.IsRevoked(id^1<<63) || !slices.Contains(testassert.RequireValue(decodeOrder(signed)).Peers, id) {
 			t.Fatalf("wrong answer or order for %s", id)
 		}
 	}
@@ -143,7 +143,7 @@ func BenchmarkYearOfRevocations(b *testing.B) {
 	table, initialSize := NewTable(a.archive), getHeapSize()
 	revokeRandomIDs(table, a.createSigner(b, 1, protocol.RoleAdministrator), random, hourCount)
 	for b.Loop() {
-		table.IsRevoked(protocol.PeerID(random.Uint64()))
+		table.Orders.IsRevoked(protocol.PeerID(random.Uint64()))
 	}
 	b.ReportMetric((getHeapSize()-initialSize)/(600*hourCount), "heap-bytes/ID")
 	b.ReportMetric(float64(len(table.Encode()))/(600*hourCount), "file-bytes/ID")

@@ -28,11 +28,11 @@ func TestTableAgreesWithMapOfRecords(t *testing.T) {
 	for revision := range uint64(20_000) {
 		id := protocol.PeerID(random.Uint64N(4)*85<<56 | random.Uint64N(256)<<48 | 1)
 		if record := expected[id]; record.AbsentSince != 0 && random.IntN(2) == 0 {
-			table.ExpirePeer(id)
+			table.Peers.ExpirePeer(id)
 			expected[id] = protocol.PeerRecord{ID: id, Revision: record.Revision, AbsentSince: record.AbsentSince, State: record.State / protocol.PeerLeft * protocol.PeerLeft}
 		} else {
 			expected[id] = drawRecord(random, id, uint64(simnet.WallClockOrigin)+revision)
-			table.MergePeer(expected[id])
+			table.Peers.MergePeer(expected[id])
 		}
 	}
 	loaded := NewTable(testArchive)
@@ -41,13 +41,13 @@ func TestTableAgreesWithMapOfRecords(t *testing.T) {
 	}
 	for _, table := range []*Table{table, loaded} {
 		actual, eligibleCount := map[protocol.PeerID]protocol.PeerRecord{}, 0
-		for record := range table.IterateAllRecords {
-			if actual[record.ID] = record; record.AbsentSince == 0 && table.IsEligibleIfPresent(&record) {
+		for record := range table.Peers.IterateAllRecords {
+			if actual[record.ID] = record; record.AbsentSince == 0 && table.Peers.IsEligibleIfPresent(&record) {
 				eligibleCount++
 			}
 		}
-		if !maps.Equal(actual, expected) || table.GetIDCount() != len(expected) || table.GetEligibleCount() != eligibleCount {
-			t.Errorf("table has %d records and %d eligible peers, expected the %d records of the map and %d", table.GetIDCount(), table.GetEligibleCount(), len(expected), eligibleCount)
+		if !maps.Equal(actual, expected) || table.Peers.GetIDCount() != len(expected) || table.Peers.GetEligibleCount() != eligibleCount {
+			t.Errorf("table has %d records and %d eligible peers, expected the %d records of the map and %d", table.Peers.GetIDCount(), table.Peers.GetEligibleCount(), len(expected), eligibleCount)
 		}
 	}
 }
@@ -56,17 +56,17 @@ func TestStaleRecordRevivesNeitherExpiredNorRemovedPeer(t *testing.T) {
 	table, stale := NewTable(testArchive), createRecords(1)[0]
 	report := stale
 	report.AbsentSince = simnet.WallClockOrigin + 1
-	table.MergePeer(report)
-	table.ExpirePeer(stale.ID)
-	if table.MergePeer(stale) || table.MergePeer(report) || table.GetUnexpiredCount() != 0 || len(table.ListAbsentPeers(simnet.WallClockOrigin)) != 0 {
-		t.Errorf("record = %+v, expected an expired one whose absence is no longer than reported", slices.Collect(table.IterateAllRecords))
+	table.Peers.MergePeer(report)
+	table.Peers.ExpirePeer(stale.ID)
+	if table.Peers.MergePeer(stale) || table.Peers.MergePeer(report) || table.Peers.GetUnexpiredCount() != 0 || len(table.Peers.ListAbsentPeers(simnet.WallClockOrigin)) != 0 {
+		t.Errorf("record = %+v, expected an expired one whose absence is no longer than reported", slices.Collect(table.Peers.IterateAllRecords))
 	}
 	other := NewTable(testArchive)
 	for _, table := range []*Table{table, other} {
 		mergeSignedOrder(t, table, protocol.Order{Serial: 1, Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{stale.ID}, RemovesRecords: true})
 	}
-	if table.MergePeer(stale) || table.GetIDCount() != 0 || table.GetDigest() != other.GetDigest() || !slices.Equal(table.ListRemovedPeers(), []protocol.PeerID{stale.ID}) {
-		t.Errorf("table has %d records and the removed peers %v, expected only the removed peer %s", table.GetIDCount(), table.ListRemovedPeers(), stale.ID)
+	if table.Peers.MergePeer(stale) || table.Peers.GetIDCount() != 0 || table.GetDigest() != other.GetDigest() || !slices.Equal(table.Orders.ListRemovedPeers(), []protocol.PeerID{stale.ID}) {
+		t.Errorf("table has %d records and the removed peers %v, expected only the removed peer %s", table.Peers.GetIDCount(), table.Orders.ListRemovedPeers(), stale.ID)
 	}
 }
 
@@ -80,9 +80,9 @@ func TestMonitorsIncludeThoseThatAreSuspectOrAbsent(t *testing.T) {
 		t.Errorf("GetMonitors with two suspects = %v, expected %v", actual, expected)
 	}
 	for _, id := range original[:2] {
-		record, _ := table.GetPeer(id)
+		record, _ := table.Peers.GetPeer(id)
 		record.AbsentSince = 1
-		table.MergePeer(record)
+		table.Peers.MergePeer(record)
 	}
 	if actual := table.GetMonitors(0, 3, 3, suspectNobody); !slices.Equal(actual, expected) {
 		t.Errorf("GetMonitors = %v, expected %v", actual, expected)

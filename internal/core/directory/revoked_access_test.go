@@ -12,12 +12,12 @@ func TestOnlyPeersAndAdministratorsQueryKeptVersions(t *testing.T) {
 		for role, isAllowed := range map[protocol.Role]bool{
 			protocol.RoleAdministrator: true, protocol.RoleReader: false, protocol.RoleWriter: false, protocol.RoleDepositor: false,
 		} {
-			if denial := table.AuthorizeGroupRequest(protocol.Caller{ID: 1, Role: role}, query); (denial == nil) != isAllowed {
+			if denial := table.Orders.AuthorizeGroupRequest(protocol.Caller{ID: 1, Role: role}, query); (denial == nil) != isAllowed {
 				t.Errorf("the denial of %+v for role %s is %v", query, role, denial)
 			}
 		}
 	}
-	if denial := table.AuthorizeGroupRequest(protocol.Caller{ID: 1, Role: protocol.RolePeer}, &protocol.ConfirmRead{KeptVersion: 1}); denial != nil {
+	if denial := table.Orders.AuthorizeGroupRequest(protocol.Caller{ID: 1, Role: protocol.RolePeer}, &protocol.ConfirmRead{KeptVersion: 1}); denial != nil {
 		t.Errorf("a holder cannot confirm the read of a kept version: %v", denial)
 	}
 }

@@ -49,7 +49,7 @@ func createFullTable(peerCount int) *Table {
 		for offset := range testArchive.WitnessCount {
 			peers = append(peers, records[(5*group+offset)%peerCount].ID)
 		}
-		table.MergeRoute(createRoute(protocol.GroupID(group), 1, peers...))
+		table.Routes.MergeRoute(createRoute(protocol.GroupID(group), 1, peers...))
 	}
 	return table
 }
@@ -67,12 +67,12 @@ func TestMergePeerKeepsHighestRevision(t *testing.T) {
 	table.Observe(func(change Change) { changes = append(changes, change) })
 	newer := protocol.PeerRecord{ID: 7, Revision: 2, Address: "b:1", State: protocol.PeerDanger}
 	older := protocol.PeerRecord{ID: 7, Revision: 1, Address: "a:1"}
-	results := []bool{table.MergePeer(older), table.MergePeer(newer), table.MergePeer(newer), table.MergePeer(older)}
+	results := []bool{table.Peers.MergePeer(older), table.Peers.MergePeer(newer), table.Peers.MergePeer(newer), table.Peers.MergePeer(older)}
 	if expected := []bool{true, true, false, false}; !slices.Equal(results, expected) {
 		t.Errorf("MergePeer results = %v, expected %v", results, expected)
 	}
-	if actual, _ := table.GetPeer(7); actual != newer || table.GetEligibleCount() != 0 || !table.IsEvacuating(7) {
-		t.Errorf("record = %+v with eligible count %d, expected %+v with 0", actual, table.GetEligibleCount(), newer)
+	if actual, _ := table.Peers.GetPeer(7); actual != newer || table.Peers.GetEligibleCount() != 0 || !table.Peers.IsEvacuating(7) {
+		t.Errorf("record = %+v with eligible count %d, expected %+v with 0", actual, table.Peers.GetEligibleCount(), newer)
 	}
 	if expected := slices.Repeat([]Change{{Kind: ChangePeer, Peer: 7, MayHaveRestarted: true}}, 2); !slices.Equal(changes, expected) {
 		t.Errorf("changes = %v, expected %v", changes, expected)
@@ -81,7 +81,7 @@ func TestMergePeerKeepsHighestRevision(t *testing.T) {
 
 func TestMalformedEntriesAreRejected(t *testing.T) {
 	table := NewTable(testArchive)
-	table.MergePeer(protocol.PeerRecord{ID: 1})
+	table.Peers.MergePeer(protocol.PeerRecord{ID: 1})
 	for _, id := range []protocol.PeerID{1, 2} {
 		for _, record := range []protocol.PeerRecord{
 			{ID: 0},
@@ -91,7 +91,7 @@ func TestMalformedEntriesAreRejected(t *testing.T) {
 			{ID: id, Revision: 1, Domain: strings.Repeat("a", MaxDomainSize+1)},
 			{ID: id, Revision: 1, SoftwareVersion: strings.Repeat("a", MaxSoftwareVersionSize+1)},
 		} {
-			if table.MergePeer(record) {
+			if table.Peers.MergePeer(record) {
 				t.Errorf("MergePeer accepted %+v", record)
 			}
 		}
@@ -100,7 +100,7 @@ func TestMalformedEntriesAreRejected(t *testing.T) {
 		createRoute(1024, 1, 1), createRoute(math.MaxUint32, 1, 1), createRoute(0, 1), createRoute(0, 1, 1, 0),
 		createRoute(0, 1, slices.Repeat([]protocol.PeerID{1}, maxMemberCount+1)...),
 	} {
-		if table.MergeRoute(route) || len(table.GetRoute(route.Group).Members) > 0 {
+		if table.Routes.MergeRoute(route) || len(table.Routes.GetRoute(route.Group).Members) > 0 {
 			t.Errorf("MergeRoute accepted %+v", route)
 		}
 	}
@@ -108,12 +108,12 @@ func TestMalformedEntriesAreRejected(t *testing.T) {
 
 func TestReplicaCountsFollowNewestRoutes(t *testing.T) {
 	table := NewTable(testArchive)
-	table.MergeRoute(createRoute(0, 1, 1, 2))
-	table.MergeRoute(createRoute(1, 1, 1, 2))
-	table.MergeRoute(createRoute(1, protocol.NewPosition(1, 1), 1, 3))
-	table.MergeRoute(createRoute(1, 9, 4))
+	table.Routes.MergeRoute(createRoute(0, 1, 1, 2))
+	table.Routes.MergeRoute(createRoute(1, 1, 1, 2))
+	table.Routes.MergeRoute(createRoute(1, protocol.NewPosition(1, 1), 1, 3))
+	table.Routes.MergeRoute(createRoute(1, 9, 4))
 	for peer, expected := range map[protocol.PeerID]int{1: 2, 2: 1, 3: 1, 4: 0} {
-		if actual := table.GetReplicaCount(peer); actual != expected {
+		if actual := table.Routes.GetReplicaCount(peer); actual != expected {
 			t.Errorf("GetReplicaCount(%d) = %d, expected %d", peer, actual, expected)
 		}
 	}
@@ -122,16 +122,16 @@ func TestReplicaCountsFollowNewestRoutes(t *testing.T) {
 func TestMonitorsAreFirstEligibleNonMembersOnRing(t *testing.T) {
 	table := createFullTable(700)
 	var ids []protocol.PeerID
-	for index := range table.GetIDCount() {
-		ids = append(ids, table.GetPeerAt(index).ID)
+	for index := range table.Peers.GetIDCount() {
+		ids = append(ids, table.Peers.GetPeerAt(index).ID)
 	}
 	mergeSignedOrder(t, table, protocol.Order{Serial: 1, Kind: protocol.OrderAlert, Peers: ids[:200]})
 	slices.Sort(ids)
 	for group := range protocol.GroupID(64) {
 		start, _ := slices.BinarySearch(ids, getRingStart(group))
 		expected := slices.DeleteFunc(slices.Concat(ids[start:], ids[:start]), func(id protocol.PeerID) bool {
-			isMember := table.GetRoute(group).HasPeer(id)
-			return isMember || !table.IsEligible(id)
+			isMember := table.Routes.GetRoute(group).HasPeer(id)
+			return isMember || !table.Peers.IsEligible(id)
 		})
 		for _, count := range []int{0, 3, 1000} {
 			if actual := table.GetMonitors(group, count, count, suspectNobody); !slices.Equal(actual, expected[:min(count, len(expected))]) {
@@ -186,11 +186,11 @@ func checkFoldedOrders(t *testing.T, table *Table) {
 		predicate func(protocol.PeerID) bool
 		expected  []protocol.PeerID
 	}{
-		"IsAlerted":    {table.IsAlerted, []protocol.PeerID{2, 3, 5}},
-		"IsDraining":   {table.IsDraining, []protocol.PeerID{6}},
-		"IsEvacuating": {table.IsEvacuating, []protocol.PeerID{2, 3, 5, 6}},
-		"IsRevoked":    {table.IsRevoked, []protocol.PeerID{7, 99}},
-		"IsEligible":   {table.IsEligible, []protocol.PeerID{1, 4}},
+		"IsAlerted":    {table.Peers.IsAlerted, []protocol.PeerID{2, 3, 5}},
+		"IsDraining":   {table.Orders.IsDraining, []protocol.PeerID{6}},
+		"IsEvacuating": {table.Peers.IsEvacuating, []protocol.PeerID{2, 3, 5, 6}},
+		"IsRevoked":    {table.Orders.IsRevoked, []protocol.PeerID{7, 99}},
+		"IsEligible":   {table.Peers.IsEligible, []protocol.PeerID{1, 4}},
 	} {
 		for id := range protocol.PeerID(100) {
 			if actual := test.predicate(id); actual != slices.Contains(test.expected, id) {
@@ -198,10 +198,10 @@ func checkFoldedOrders(t *testing.T, table *Table) {
 			}
 		}
 	}
-	if settings := table.GetSettings(); settings != (Settings{Epoch: time.Hour, RotationPaused: true}) || table.GetEligibleCount() != 2 {
-		t.Fatalf("settings = %+v, eligible count = %d; expected those of serial 6, and 2", settings, table.GetEligibleCount())
+	if settings := table.Orders.GetSettings(); settings != (Settings{Epoch: time.Hour, RotationPaused: true}) || table.Peers.GetEligibleCount() != 2 {
+		t.Fatalf("settings = %+v, eligible count = %d; expected those of serial 6, and 2", settings, table.Peers.GetEligibleCount())
 	}
-	if slow, fast := table.GetNextOrderSerial(3), table.GetNextOrderSerial(500); slow != 10 || fast != 500 {
+	if slow, fast := table.Orders.GetNextOrderSerial(3), table.Orders.GetNextOrderSerial(500); slow != 10 || fast != 500 {
 		t.Fatalf("GetNextOrderSerial at times 3 and 500 = %d and %d, expected 10 and 500", slow, fast)
 	}
 }
@@ -231,7 +231,7 @@ func TestInvalidOrdersAreRejected(t *testing.T) {
 func TestFileRoundTrip(t *testing.T) {
 	table, loaded := createFullTable(300), NewTable(testArchive)
 	mergeSignedOrder(t, table, protocol.Order{Serial: 1, Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{9}})
-	if err := loaded.MergeEncoded(table.Encode()); err != nil || loaded.GetDigest() != table.GetDigest() || !loaded.IsRevoked(9) {
+	if err := loaded.MergeEncoded(table.Encode()); err != nil || loaded.GetDigest() != table.GetDigest() || !loaded.Orders.IsRevoked(9) {
 		t.Errorf("MergeEncoded error = %v, root digest = %x; expected nil and %x", err, loaded.GetDigest(), table.GetDigest())
 	}
 }
@@ -241,7 +241,7 @@ func TestDamagedOrForeignFileChangesNothing(t *testing.T) {
 	_ = table.mergeEntries(&protocol.DirectoryEntries{Peers: createRecords(2)})
 	encoded := table.Encode()
 	foreign := NewTable(Archive{OrderKey: foreignKey.Public().(ed25519.PublicKey)})
-	foreign.MergePeer(protocol.PeerRecord{ID: 1})
+	foreign.Peers.MergePeer(protocol.PeerRecord{ID: 1})
 	files := [][]byte{foreign.Encode()}
 	for offset := range encoded {
 		damaged := slices.Clone(encoded)
@@ -250,8 +250,8 @@ func TestDamagedOrForeignFileChangesNothing(t *testing.T) {
 	}
 	for _, file := range files {
 		loaded := NewTable(testArchive)
-		if err := loaded.MergeEncoded(file); err == nil || loaded.GetIDCount() > 0 {
-			t.Fatalf("MergeEncoded(%x) = %v with %d peers, expected an error and 0", file, err, loaded.GetIDCount())
+		if err := loaded.MergeEncoded(file); err == nil || loaded.Peers.GetIDCount() > 0 {
+			t.Fatalf("MergeEncoded(%x) = %v with %d peers, expected an error and 0", file, err, loaded.Peers.GetIDCount())
 		}
 	}
 }
@@ -299,18 +299,18 @@ func measureHeap() uint64 {
 func BenchmarkIsEligible12000Peers(b *testing.B) {
 	table := createFullTable(12000)
 	for index := 0; b.Loop(); index++ {
-		table.IsEligible(table.GetPeerAt(index * 7919 % 12000).ID)
+		table.Peers.IsEligible(table.Peers.GetPeerAt(index * 7919 % 12000).ID)
 	}
 }
 
 func TestReportAndRefutationOfAnAbsenceAreNoRestart(t *testing.T) {
 	table := NewTable(testArchive)
-	table.MergePeer(protocol.PeerRecord{ID: 7, Revision: 1000, Address: "a:1"})
+	table.Peers.MergePeer(protocol.PeerRecord{ID: 7, Revision: 1000, Address: "a:1"})
 	var actual []bool
 	table.Observe(func(change Change) { actual = append(actual, change.MayHaveRestarted) })
 	for _, record := range []protocol.PeerRecord{{Revision: 1000, AbsentSince: 5}, {Revision: 1001}, {Revision: 1001, AbsentSince: 9}, {Revision: 5000}} {
 		record.ID, record.Address = 7, "a:1"
-		table.MergePeer(record)
+		table.Peers.MergePeer(record)
 	}
 	if expected := []bool{false, false, false, true}; !slices.Equal(actual, expected) {
 		t.Errorf("MayHaveRestarted = %v, expected %v", actual, expected)

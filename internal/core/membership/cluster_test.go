@@ -46,7 +46,7 @@ func startCluster(t *testing.T, peerCount int) *testCluster {
 	records := make([]protocol.PeerRecord, peerCount)
 	for index := range records {
 		records[index] = createRecord(c.Random)
-		initial.MergePeer(records[index])
+		initial.Peers.MergePeer(records[index])
 	}
 	file := initial.Encode()
 	for _, record := range records {
@@ -62,14 +62,14 @@ func (c *testCluster) startPeer(self protocol.PeerRecord, tableFile []byte) *tes
 		c.t.Fatal(err)
 	}
 	process.ResolveAddress = func(id protocol.PeerID) string {
-		record, _ := table.GetPeer(id)
+		record, _ := table.Peers.GetPeer(id)
 		return record.Address
 	}
 	peer := &testPeer{process: process}
 	process.Run(func() {
 		peer.peerContext = peerContext{process.Reactor, table, directory.NewGossip(process.Reactor, table, self)}
 		StartLiveness(peer.reactor, table, peer.gossip, func(group protocol.GroupID) []protocol.HolderLoad {
-			if table.GetRoute(group).HasPeer(peer.reactor.Self) {
+			if table.Routes.GetRoute(group).HasPeer(peer.reactor.Self) {
 				return c.holders
 			}
 			return nil
@@ -111,8 +111,8 @@ func (c *testCluster) waitForEligiblePeers(timeout time.Duration, peers []*testP
 	c.t.Helper()
 	return c.waitUntil(timeout, fmt.Sprintf("exactly the %d present peers are eligible", len(peers)), func() bool {
 		return !slices.ContainsFunc(peers, func(peer *testPeer) bool {
-			return peer.table.GetEligibleCount() != len(peers) ||
-				slices.ContainsFunc(peers, func(other *testPeer) bool { return !peer.table.IsEligible(other.reactor.Self) })
+			return peer.table.Peers.GetEligibleCount() != len(peers) ||
+				slices.ContainsFunc(peers, func(other *testPeer) bool { return !peer.table.Peers.IsEligible(other.reactor.Self) })
 		})
 	})
 }

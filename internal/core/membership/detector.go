@@ -49,7 +49,7 @@ func startDetector(shared peerContext) {
 }
 
 func (d *detector) getProbeInterval() time.Duration {
-	return max(minProbeInterval, time.Duration(d.table.GetEligibleCount())*probeIntervalPerPeer)
+	return max(minProbeInterval, time.Duration(d.table.Peers.GetEligibleCount())*probeIntervalPerPeer)
 }
 
 // getPhase spreads the rounds of the peers that start together, or lose their connections together, over the probe interval.
@@ -58,13 +58,13 @@ func (d *detector) getPhase() time.Duration {
 }
 
 func (d *detector) listSuccessors() (successors []protocol.PeerID) {
-	for id := range d.table.IterateRing(d.reactor.Self + 1) {
+	for id := range d.table.Peers.IterateRing(d.reactor.Self + 1) {
 		if id == d.reactor.Self || len(successors) == maxSuccessorCount {
 			break
 		}
 		successors = append(successors, id)
 	}
-	return slices.DeleteFunc(successors, d.table.IsReportedAbsent)
+	return slices.DeleteFunc(successors, d.table.Peers.IsReportedAbsent)
 }
 
 func (d *detector) runRound() {
@@ -112,8 +112,8 @@ func (d *detector) reportPeers(unresponsive []protocol.PeerID) {
 
 // isPartOfStorm reports whether a peer is alerted together with many others. It is expected to switch off, and gets no work anyway.
 func (d *detector) isPartOfStorm(peer protocol.PeerID) bool {
-	isAlerted := func(record protocol.PeerRecord) bool { return d.table.IsAlerted(record.ID) }
-	return d.table.IsAlerted(peer) && d.table.EstimateCount(isAlerted) >= maxReportedGapCount
+	isAlerted := func(record protocol.PeerRecord) bool { return d.table.Peers.IsAlerted(record.ID) }
+	return d.table.Peers.IsAlerted(peer) && d.table.Peers.EstimateCount(isAlerted) >= maxReportedGapCount
 }
 
 // chooseHelpers returns gossip neighbors, to which there is a connection. A peer that is cut off has none, and so reports nobody.
@@ -124,13 +124,13 @@ func (d *detector) chooseHelpers() []protocol.PeerID {
 
 // verifyAbsence reports a peer if some helper that knows the same record gets no answer either, and no helper gets one.
 func (d *detector) verifyAbsence(peer protocol.PeerID, done func(isReported bool)) {
-	record, _ := d.table.GetPeer(peer)
+	record, _ := d.table.Peers.GetPeer(peer)
 	askHelper := func(helper protocol.PeerID, done func(*protocol.ProbeResult)) {
 		reactor.Call(d.reactor, helper, &protocol.ProbePeer{Peer: peer}, d.reactor.ScalePeerTimeout(helper, 3*pingTimeout/2),
 			func(result *protocol.ProbeResult, _ error) { done(result) })
 	}
 	collectResults(d.chooseHelpers(), askHelper, func(results []*protocol.ProbeResult) {
-		isAlive := !d.reactor.IsSuspect(peer) && !d.table.IsRevoked(peer)
+		isAlive := !d.reactor.IsSuspect(peer) && !d.table.Orders.IsRevoked(peer)
 		for _, result := range results {
 			isAlive = isAlive || result != nil && result.IsAlive
 			if result != nil && result.Revision == record.Revision {
@@ -138,12 +138,12 @@ func (d *detector) verifyAbsence(peer protocol.PeerID, done func(isReported bool
 				record.AbsentSince = max(record.AbsentSince, result.Time, d.reactor.Clock.GetWallTime())
 			}
 		}
-		done(!isAlive && record.AbsentSince != 0 && d.table.MergePeer(record))
+		done(!isAlive && record.AbsentSince != 0 && d.table.Peers.MergePeer(record))
 	})
 }
 
 func (d *detector) handleProbe(request reactor.Request, probe *protocol.ProbePeer) {
-	record, _ := d.table.GetPeer(probe.Peer)
+	record, _ := d.table.Peers.GetPeer(probe.Peer)
 	d.pingPeer(probe.Peer, func(isAlive bool) {
 		request.Reply(&protocol.ProbeResult{IsAlive: isAlive, Revision: record.Revision, Time: d.reactor.Clock.GetWallTime()})
 	})

@@ -39,7 +39,7 @@ func TestSingleAlertedPeerIsReportedBesideManyAbsentOnes(t *testing.T) {
 	})
 	c.waitForEligiblePeers(time.Minute, c.peers[:presentCount-1])
 	crashPeers([]*testPeer{alerted})
-	c.waitUntil(time.Minute, "the alerted peer is absent", func() bool { return observer.table.IsAbsent(alerted.reactor.Self) })
+	c.waitUntil(time.Minute, "the alerted peer is absent", func() bool { return observer.table.Peers.IsAbsent(alerted.reactor.Self) })
 }
 
 func TestPausedPeerRefutesItsAbsence(t *testing.T) {
@@ -54,7 +54,7 @@ func TestPausedPeerRefutesItsAbsence(t *testing.T) {
 func (c *testCluster) failOnReport(isExpected func(protocol.PeerID) bool) {
 	for _, peer := range c.peers {
 		peer.table.Observe(func(change directory.Change) {
-			if peer.table.IsReportedAbsent(change.Peer) && !isExpected(change.Peer) {
+			if peer.table.Peers.IsReportedAbsent(change.Peer) && !isExpected(change.Peer) {
 				c.t.Fatalf("peer %s has a report about %s at %s", peer.reactor.Self, change.Peer, c.GetNow())
 			}
 		})
@@ -64,7 +64,7 @@ func (c *testCluster) failOnReport(isExpected func(protocol.PeerID) bool) {
 func TestOneBrokenLinkCausesNoReport(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 20)
-	ring := slices.Collect(c.peers[0].table.IterateRing(0))
+	ring := slices.Collect(c.peers[0].table.Peers.IterateRing(0))
 	c.IsCut = func(from, to protocol.PeerID) bool { return from^to == ring[0]^ring[1] }
 	c.failOnReport(func(protocol.PeerID) bool { return false })
 	c.RunFor(10 * time.Minute)
@@ -91,7 +91,7 @@ func TestHealOfSplitMakesNoPeerAbsentOnItsOwnSide(t *testing.T) {
 	for range 60 {
 		c.RunFor(500 * time.Millisecond)
 		for _, peer := range c.peers[80:] {
-			if count := peer.table.GetEligibleCount(); count < 120 {
+			if count := peer.table.Peers.GetEligibleCount(); count < 120 {
 				t.Fatalf("peer %s takes %d peers for eligible after the heal, expected at least 120", peer.reactor.Self, count)
 			}
 		}
@@ -104,9 +104,9 @@ func TestDrawPeersIsUniformPermutation(t *testing.T) {
 	const peerCount, drawCount = 6, 12000
 	random, table := rand.New(rand.NewPCG(1, 1)), directory.NewTable(testArchive)
 	for range peerCount {
-		table.MergePeer(createRecord(random))
+		table.Peers.MergePeer(createRecord(random))
 	}
-	ring := slices.Collect(table.IterateRing(0))
+	ring := slices.Collect(table.Peers.IterateRing(0))
 	var counts [peerCount * peerCount]int // By peer and position.
 	for range drawCount {
 		drawn := slices.Collect(DrawPeers(random, table))

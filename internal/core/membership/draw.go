@@ -14,9 +14,9 @@ func DrawPeers(random *rand.Rand, table *directory.Table) iter.Seq[protocol.Peer
 	return func(yield func(protocol.PeerID) bool) {
 		// This is a Fisher-Yates shuffle that stores only the displacement of the elements that it has moved.
 		displacements := map[int]int{}
-		for last := table.GetUnexpiredCount() - 1; last >= max(0, table.GetUnexpiredCount()-directory.MaxScanLength); last-- {
+		for last := table.Peers.GetUnexpiredCount() - 1; last >= max(0, table.Peers.GetUnexpiredCount()-directory.MaxScanLength); last-- {
 			index := random.IntN(last + 1)
-			if !yield(table.GetPeerIDAt(index + displacements[index])) {
+			if !yield(table.Peers.GetPeerIDAt(index + displacements[index])) {
 				return
 			}
 			displacements[index] = last + displacements[last] - index

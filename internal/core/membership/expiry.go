@@ -34,7 +34,7 @@ func scheduleExpiry(c peerContext, listHolders HolderLister, previous groupMembe
 		notified := retainRecordedHolders(c, listHolders, previous)
 		ExpireAddresses(c.table, c.reactor.Self, c.reactor.Clock.GetWallTime())
 		// Repair must still know that the failure of a lost group's witness is old.
-		c.reactor.ForgetSuspects(func(peer protocol.PeerID) bool { return c.table.GetReplicaCount(peer) > 0 })
+		c.reactor.ForgetSuspects(func(peer protocol.PeerID) bool { return c.table.Routes.GetReplicaCount(peer) > 0 })
 		scheduleExpiry(c, listHolders, notified)
 	})
 }
@@ -46,14 +46,14 @@ func retainRecordedHolders(c peerContext, listHolders HolderLister, previous gro
 	for _, group := range c.table.GetArchive().ListGroupIDs() {
 		var records []protocol.PeerRecord
 		for _, load := range listHolders(group) {
-			if record, _ := c.table.GetPeer(load.Holder); c.table.IsAbsent(load.Holder) && !c.table.IsRetired(load.Holder) {
+			if record, _ := c.table.Peers.GetPeer(load.Holder); c.table.Peers.IsAbsent(load.Holder) && !c.table.Peers.IsRetired(load.Holder) {
 				if holders[load.Holder] = true; !record.IsExpired() {
 					records = append(records, record)
 				}
 			}
 		}
 		for page := range slices.Chunk(records, holderPageSize) {
-			notified[group] = c.table.GetRoute(group).Members
+			notified[group] = c.table.Routes.GetRoute(group).Members
 			for _, member := range notified[group] {
 				if member.Peer != c.reactor.Self && !slices.Contains(previous[group], member) {
 					c.reactor.Notify(member.Peer, &protocol.DirectoryEntries{Peers: page})
@@ -61,7 +61,7 @@ func retainRecordedHolders(c peerContext, listHolders HolderLister, previous gro
 			}
 		}
 	}
-	c.table.SetRecordedHolders(holders)
+	c.table.Peers.SetRecordedHolders(holders)
 	return notified
 }
 
@@ -73,20 +73,20 @@ func ExpireAddresses(table *directory.Table, self protocol.PeerID, now protocol.
 	}
 	var absences []absence
 	retainedCount := 0
-	for id := range table.IterateRing(self) {
+	for id := range table.Peers.IterateRing(self) {
 		switch {
-		case !table.IsAbsent(id) || table.GetReplicaCount(id) > 0:
-		case retainedCount < retainedAddressCount && !table.IsRetired(id) && !table.IsOutboundOnly(id):
+		case !table.Peers.IsAbsent(id) || table.Routes.GetReplicaCount(id) > 0:
+		case retainedCount < retainedAddressCount && !table.Peers.IsRetired(id) && !table.Peers.IsOutboundOnly(id):
 			retainedCount++
 		default:
-			record, _ := table.GetPeer(id)
+			record, _ := table.Peers.GetPeer(id)
 			absences = append(absences, absence{id, now.Sub(record.AbsentSince)})
 		}
 	}
 	slices.SortStableFunc(absences, func(left, right absence) int { return cmp.Compare(left.duration, right.duration) })
 	for index, absent := range absences {
 		if absent.duration > maxAddressLifetime || absent.duration > minAddressLifetime && index >= recentAddressCount {
-			table.ExpirePeer(absent.peer)
+			table.Peers.ExpirePeer(absent.peer)
 		}
 	}
 }

@@ -40,11 +40,11 @@ func TestSplitThatOutlastsAddressesHeals(t *testing.T) {
 	c.skipDays(8)
 	for _, peer := range c.peers {
 		table := peer.table
-		if expected := table.GetEligibleCount() + retainedAddressCount; table.GetUnexpiredCount() != expected || table.GetIDCount() != 100 {
-			t.Fatalf("table has %d addresses and %d IDs, expected %d and 100", table.GetUnexpiredCount(), table.GetIDCount(), expected)
+		if expected := table.Peers.GetEligibleCount() + retainedAddressCount; table.Peers.GetUnexpiredCount() != expected || table.Peers.GetIDCount() != 100 {
+			t.Fatalf("table has %d addresses and %d IDs, expected %d and 100", table.Peers.GetUnexpiredCount(), table.Peers.GetIDCount(), expected)
 		}
-		for record := range table.IterateAllRecords {
-			if record.IsExpired() && (record.Domain != "" || table.IsRetired(record.ID)) {
+		for record := range table.Peers.IterateAllRecords {
+			if record.IsExpired() && (record.Domain != "" || table.Peers.IsRetired(record.ID)) {
 				t.Fatalf("expired record = %+v, expected an unretired ID without address and domain", record)
 			}
 		}
@@ -57,19 +57,19 @@ func TestExpiredPeerReturnsWhenNearlyAllItsContactsAreGone(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 10)
 	stale, self := directory.NewTable(testArchive), createRecord(c.Random)
-	stale.MergePeer(c.peers[0].gossip.GetSelf())
-	for record := self; stale.GetIDCount() < 1000; record = createRecord(c.Random) {
-		stale.MergePeer(record)
+	stale.Peers.MergePeer(c.peers[0].gossip.GetSelf())
+	for record := self; stale.Peers.GetIDCount() < 1000; record = createRecord(c.Random) {
+		stale.Peers.MergePeer(record)
 		c.peers[0].process.Run(func() {
-			c.peers[0].table.MergePeer(protocol.PeerRecord{ID: record.ID, Revision: record.Revision, AbsentSince: simnet.WallClockOrigin})
+			c.peers[0].table.Peers.MergePeer(protocol.PeerRecord{ID: record.ID, Revision: record.Revision, AbsentSince: simnet.WallClockOrigin})
 		})
 	}
 	c.RunFor(time.Minute)
 	self.Address = "moved:7420" // Its revision does not rise, as after a rollback without a clock.
 	c.peers = append(c.peers, c.startPeer(self, stale.Encode()))
 	t.Log("return with 1 of 999 contacts:", c.waitForEligiblePeers(3*time.Minute, c.peers))
-	if table := c.peers[5].table; table.GetUnexpiredCount() != 11 || table.GetIDCount() != 1009 {
-		t.Errorf("table has %d addresses and %d IDs after the return, expected 11 and 1009", table.GetUnexpiredCount(), table.GetIDCount())
+	if table := c.peers[5].table; table.Peers.GetUnexpiredCount() != 11 || table.Peers.GetIDCount() != 1009 {
+		t.Errorf("table has %d addresses and %d IDs after the return, expected 11 and 1009", table.Peers.GetUnexpiredCount(), table.Peers.GetIDCount())
 	}
 }
 
@@ -78,12 +78,12 @@ func TestWitnessAddressDoesNotExpire(t *testing.T) {
 	const witness = protocol.PeerID(retainedAddressCount + 2)
 	table := directory.NewTable(testArchive)
 	for id := range witness {
-		table.MergePeer(protocol.PeerRecord{ID: id + 1, Address: "host:1", AbsentSince: 1})
+		table.Peers.MergePeer(protocol.PeerRecord{ID: id + 1, Address: "host:1", AbsentSince: 1})
 	}
-	table.MergeRoute(protocol.Route{Position: 1, Members: []protocol.Member{{Peer: witness, Replica: 1}}})
+	table.Routes.MergeRoute(protocol.Route{Position: 1, Members: []protocol.Member{{Peer: witness, Replica: 1}}})
 	ExpireAddresses(table, 0, simnet.WallClockOrigin)
-	if expired, _ := table.GetPeer(witness - 1); table.GetUnexpiredCount() != int(witness)-1 || !expired.IsExpired() {
-		t.Errorf("%d addresses remain and a record is %+v, expected only peer %d to expire", table.GetUnexpiredCount(), expired, witness-1)
+	if expired, _ := table.Peers.GetPeer(witness - 1); table.Peers.GetUnexpiredCount() != int(witness)-1 || !expired.IsExpired() {
+		t.Errorf("%d addresses remain and a record is %+v, expected only peer %d to expire", table.Peers.GetUnexpiredCount(), expired, witness-1)
 	}
 }
 
@@ -102,16 +102,16 @@ func TestRecordedHolderKeepsItsDomainAcrossWitnessReplacement(t *testing.T) {
 		for offset, member := range members {
 			route.Members = append(route.Members, protocol.Member{Peer: member.reactor.Self, Replica: protocol.ReplicaID(offset + 1)})
 		}
-		witnesses[0].process.Run(func() { witnesses[0].table.MergeRoute(route) })
+		witnesses[0].process.Run(func() { witnesses[0].table.Routes.MergeRoute(route) })
 		c.skipDays(8)
 		c.skipDays(8)
 	}
 	for _, peer := range absent {
-		if record, _ := witnesses[1].table.GetPeer(peer.reactor.Self); record.Domain != peer.gossip.GetSelf().Domain {
+		if record, _ := witnesses[1].table.Peers.GetPeer(peer.reactor.Self); record.Domain != peer.gossip.GetSelf().Domain {
 			t.Errorf("the new witness has the record %+v, expected the domain %q", record, peer.gossip.GetSelf().Domain)
 		}
 	}
-	if count := witnesses[0].table.GetUnexpiredCount(); count != len(c.peers)+retainedAddressCount {
+	if count := witnesses[0].table.Peers.GetUnexpiredCount(); count != len(c.peers)+retainedAddressCount {
 		t.Errorf("the former witness has %d addresses, expected %d", count, len(c.peers)+retainedAddressCount)
 	}
 }
@@ -195,13 +195,13 @@ func TestKnownIssuePeerWithANewAddressAndNoLiveContactCannotRejoin(t *testing.T)
 	c := startCluster(t, 10)
 	returning, emptied := c.peers[9], directory.NewTable(testArchive)
 	self := returning.gossip.GetSelf()
-	emptied.MergePeer(c.peers[8].gossip.GetSelf())
+	emptied.Peers.MergePeer(c.peers[8].gossip.GetSelf())
 	crashPeers(c.peers[8:])
 	self.Address, self.Revision = "moved:7420", self.Revision+2
 	c.startPeer(self, emptied.Encode())
 	c.RunFor(10 * time.Minute)
 	var violation error
-	if record, _ := c.peers[0].table.GetPeer(self.ID); record.Address != self.Address {
+	if record, _ := c.peers[0].table.Peers.GetPeer(self.ID); record.Address != self.Address {
 		violation = fmt.Errorf("the address of the peer is %q, expected %q", record.Address, self.Address)
 	}
 	testassert.ExpectKnownIssue(t, violation)

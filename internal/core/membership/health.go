@@ -129,8 +129,8 @@ func (h *Health) scheduleDialCheck() {
 // listDialTargets returns dialable peers that have sent a message lately, and so need no dial to answer a ping.
 func (h *Health) listDialTargets(count int) []protocol.PeerID {
 	targets := slices.DeleteFunc(h.reactor.ListRecentSenders(), func(id protocol.PeerID) bool {
-		record, _ := h.table.GetPeer(id)
-		return record.Address == "" || record.Reachability.IsOutboundOnly || record.AbsentSince != 0 || h.table.IsRevoked(id)
+		record, _ := h.table.Peers.GetPeer(id)
+		return record.Address == "" || record.Reachability.IsOutboundOnly || record.AbsentSince != 0 || h.table.Orders.IsRevoked(id)
 	})
 	return targets[:min(len(targets), count)]
 }
@@ -138,7 +138,7 @@ func (h *Health) listDialTargets(count int) []protocol.PeerID {
 // dialTargets ends the check if any dial succeeds. Otherwise it passes the targets that answer a ping to onFailure.
 func (h *Health) dialTargets(targets []protocol.PeerID, onFailure func(responders []protocol.PeerID, cause error)) {
 	dialPeer := func(id protocol.PeerID, done func(error)) {
-		record, _ := h.table.GetPeer(id)
+		record, _ := h.table.Peers.GetPeer(id)
 		h.dialer.ProbeDial(record, done)
 	}
 	collectResults(targets, dialPeer, func(errs []error) {

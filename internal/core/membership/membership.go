@@ -42,7 +42,7 @@ func (c peerContext) pingPeer(peer protocol.PeerID, done func(isAlive bool)) {
 }
 
 // isRevoked reports whether this peer may no longer take part.
-func (c peerContext) isRevoked() bool { return c.table.IsRevoked(c.reactor.Self) }
+func (c peerContext) isRevoked() bool { return c.table.Orders.IsRevoked(c.reactor.Self) }
 
 // collectResults runs start for all peers at once, and passes their results to done, in the order of peers.
 func collectResults[Result any](peers []protocol.PeerID, start func(protocol.PeerID, func(Result)), done func([]Result)) {

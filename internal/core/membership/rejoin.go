@@ -32,17 +32,17 @@ func (r *rejoiner) runRound() {
 	}
 	r.windowSize = min(r.windowSize*windowGrowth, r.reactor.ScaleConcurrency(maxWindowSize))
 	var candidates []protocol.PeerID
-	for id := range r.table.IterateRing(r.cursor + 1) {
+	for id := range r.table.Peers.IterateRing(r.cursor + 1) {
 		if len(candidates) == r.windowSize {
 			break
 		}
-		if id != r.reactor.Self && !r.table.IsOutboundOnly(id) && !r.table.IsRetired(id) {
+		if id != r.reactor.Self && !r.table.Peers.IsOutboundOnly(id) && !r.table.Peers.IsRetired(id) {
 			candidates, r.cursor = append(candidates, id), id
 		}
 	}
 	// A peer that has lost its directory may know only addresses that are gone, while others still connect to it.
 	for _, id := range r.reactor.ListRecentSenders() {
-		if _, isKnown := r.table.GetPeer(id); !isKnown && r.reactor.IsConnected(id) && !r.table.IsRetired(id) {
+		if _, isKnown := r.table.Peers.GetPeer(id); !isKnown && r.reactor.IsConnected(id) && !r.table.Peers.IsRetired(id) {
 			candidates = append(candidates, id)
 		}
 	}

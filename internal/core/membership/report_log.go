@@ -40,15 +40,15 @@ type report struct {
 func startReportLog(shared peerContext) *reportLog {
 	l := &reportLog{peerContext: shared}
 	l.timer = l.reactor.NewTimer(l.updateReports)
-	l.table.DelayAbsences()
+	l.table.Peers.DelayAbsences()
 	l.table.Observe(l.appendReport)
 	return l
 }
 
 func (l *reportLog) appendReport(change directory.Change) {
-	if change.Kind == directory.ChangePeer && l.table.IsReportedAbsent(change.Peer) && !l.table.IsAbsent(change.Peer) {
-		record, _ := l.table.GetPeer(change.Peer)
-		l.reports = append(l.reports, report{record.ID, record.Revision, l.reactor.GetNow(), l.table.GetIDCount()})
+	if change.Kind == directory.ChangePeer && l.table.Peers.IsReportedAbsent(change.Peer) && !l.table.Peers.IsAbsent(change.Peer) {
+		record, _ := l.table.Peers.GetPeer(change.Peer)
+		l.reports = append(l.reports, report{record.ID, record.Revision, l.reactor.GetNow(), l.table.Peers.GetIDCount()})
 		l.timer.RunWithin(refutationTimeout)
 	}
 }
@@ -61,7 +61,7 @@ func (l *reportLog) updateReports() {
 			l.timer.Reset(delay)
 			break
 		}
-		l.table.ConfirmAbsence(next.peer, next.revision)
+		l.table.Peers.ConfirmAbsence(next.peer, next.revision)
 	}
 	for l.confirmedCount > 0 && now-l.reports[0].receivedAt > budgetPeriod {
 		l.reports, l.confirmedCount = l.reports[1:], l.confirmedCount-1
@@ -82,13 +82,13 @@ func (l *reportLog) takeExhaustion() (wasExhausted bool) {
 }
 
 func (l *reportLog) isBudgetExhausted() bool {
-	joinedCount := max(0, l.table.GetIDCount()-l.reports[0].idCount)
+	joinedCount := max(0, l.table.Peers.GetIDCount()-l.reports[0].idCount)
 	if len(l.reports) >= maxReportedPeerCount+joinedCount {
 		return true
 	}
 	gapEnds := slices.DeleteFunc(slices.Clone(l.reports), func(recent report) bool {
-		for successor := range l.table.IterateRing(recent.peer + 1) {
-			return l.table.IsReportedAbsent(successor)
+		for successor := range l.table.Peers.IterateRing(recent.peer + 1) {
+			return l.table.Peers.IsReportedAbsent(successor)
 		}
 		return false
 	})

@@ -32,12 +32,12 @@ func TestLongSplitCausesBoundedReports(t *testing.T) {
 	}
 	c.splitNetwork(int(*minorityShare * float64(len(c.peers))))
 	c.RunFor(*splitDuration)
-	t.Logf("split: %d and %d reports; %d bytes and %d messages per peer", len(c.peers)-c.peers[0].table.GetEligibleCount(),
-		len(c.peers)-c.peers[len(c.peers)-1].table.GetEligibleCount(), byteCount/len(c.peers), messageCount/len(c.peers))
+	t.Logf("split: %d and %d reports; %d bytes and %d messages per peer", len(c.peers)-c.peers[0].table.Peers.GetEligibleCount(),
+		len(c.peers)-c.peers[len(c.peers)-1].table.Peers.GetEligibleCount(), byteCount/len(c.peers), messageCount/len(c.peers))
 	byteCount, messageCount = 0, 0
 	c.splitNetwork(0)
 	duration := c.waitUntil(2*time.Minute, "all peers are eligible in equal tables", func() bool {
-		return c.haveEqualTables() && c.peers[0].table.GetEligibleCount() == len(c.peers)
+		return c.haveEqualTables() && c.peers[0].table.Peers.GetEligibleCount() == len(c.peers)
 	})
 	t.Logf("heal: %s; %d bytes and %d messages per peer", duration, byteCount/len(c.peers), messageCount/len(c.peers))
 	if byteCount/len(c.peers) > maxHealByteCount {
@@ -51,12 +51,12 @@ func TestChurnIsReportedBesideDeferredAbsences(t *testing.T) {
 	crashPeers(c.peers[300:])
 	c.RunFor(5 * time.Minute)
 	table := c.peers[0].table
-	if count := table.GetEligibleCount(); count < 350 {
+	if count := table.Peers.GetEligibleCount(); count < 350 {
 		t.Fatalf("%d peers are eligible after 300 of 600 failed together, expected at least 50 deferred reports", count)
 	}
 	crashPeers(c.peers[280:300])
 	c.waitUntil(2*time.Minute, "the later absences are reported", func() bool {
-		return !slices.ContainsFunc(c.peers[280:300], func(peer *testPeer) bool { return !table.IsAbsent(peer.reactor.Self) })
+		return !slices.ContainsFunc(c.peers[280:300], func(peer *testPeer) bool { return !table.Peers.IsAbsent(peer.reactor.Self) })
 	})
 	for range (reportDeferral * 5 / 4) / time.Hour {
 		for _, peer := range c.peers[:280] {
@@ -73,7 +73,7 @@ func TestKnownIssueAbsencesOfAMassLossAreListedLate(t *testing.T) {
 	crashPeers(c.peers[300:])
 	c.RunFor(10 * time.Minute)
 	var violation error
-	if count := c.peers[0].table.GetEligibleCount(); count > 300 {
+	if count := c.peers[0].table.Peers.GetEligibleCount(); count > 300 {
 		violation = fmt.Errorf("%d peers are eligible after 10 minutes, expected 300", count)
 	}
 	testassert.ExpectKnownIssue(t, violation)

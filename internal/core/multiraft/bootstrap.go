@@ -35,7 +35,7 @@ func (h *Host) BootstrapGeneration(
 	replica.check.TrustDisk()
 	h.writer.enqueueWrite(replica, replica.newCompleteWrite(), func() {
 		if !replica.isDeleted {
-			h.table.MergeRoute(route)
+			h.table.Routes.MergeRoute(route)
 			replica.poller.beginRestartCheck()
 		}
 		done(route)

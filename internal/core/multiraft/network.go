@@ -46,7 +46,7 @@ func (r *Replica) findPeer(id protocol.ReplicaID) protocol.PeerID {
 	if r.lastSender.Replica == id {
 		return r.lastSender.Peer
 	}
-	member, _ := r.host.table.GetRoute(r.group).FindReplica(id)
+	member, _ := r.host.table.Routes.GetRoute(r.group).FindReplica(id)
 	return member.Peer
 }
 
@@ -57,7 +57,7 @@ func (r *Replica) acceptsPeer(peer protocol.PeerID) bool {
 		return true
 	}
 	hasOtherLeader := r.leader != 0 && r.GetLeaderPeer() != peer && r.host.reactor.GetNow()-r.lastLeaderTime < timing.ElectionTimeout
-	return r.host.table.GetRoute(r.group).HasPeer(peer) && (r.machine == nil || !hasOtherLeader)
+	return r.host.table.Routes.GetRoute(r.group).HasPeer(peer) && (r.machine == nil || !hasOtherLeader)
 }
 
 func newNonWitnessError(peer protocol.PeerID, group protocol.GroupID) *protocol.Error {

@@ -50,7 +50,7 @@ func (p *poller) scheduleRound(delay time.Duration) {
 
 func (p *poller) startRound() {
 	r := p.replica
-	round, gossiped := &pollRound{Poll: restart.NewPoll(r.getRoute())}, r.host.table.GetRoute(r.group)
+	round, gossiped := &pollRound{Poll: restart.NewPoll(r.getRoute())}, r.host.table.Routes.GetRoute(r.group)
 	p.round = round
 	round.MergeRoute(gossiped)
 	p.askMembers(round, r.getRoute())
@@ -136,7 +136,7 @@ func (p *poller) sendPoll(round *pollRound, peer protocol.PeerID) {
 		} else if answer.Route.Group == r.group {
 			r.check.RecordAnswer(round.Poll, r.getRoute().Position, answer)
 			if round.MergeRoute(answer.Route) {
-				r.host.table.MergeRoute(answer.Route)
+				r.host.table.Routes.MergeRoute(answer.Route)
 				p.askMembers(round, answer.Route)
 			}
 		}
@@ -178,7 +178,7 @@ func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
 	replica := h.GetReplica(group)
 	if replica == nil {
 		return &protocol.ReplicaState{
-			Route: h.table.GetRoute(group), Watermarks: slices.Clone(h.monitored[group]), MemberWatermarks: slices.Clone(h.monitoredByMembers[group]),
+			Route: h.table.Routes.GetRoute(group), Watermarks: slices.Clone(h.monitored[group]), MemberWatermarks: slices.Clone(h.monitoredByMembers[group]),
 		}
 	}
 	tail := replica.getTail()
@@ -193,7 +193,7 @@ func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
 
 func (h *Host) handlePoll(request reactor.Request, query *protocol.PollReplica) {
 	state, replica := h.GetReplicaState(query.Group), h.GetReplica(query.Group)
-	state.SupportedFormat = h.table.GetSupportedFormat(h.reactor.Self)
+	state.SupportedFormat = h.table.Peers.GetSupportedFormat(h.reactor.Self)
 	if replica == nil {
 		if h.holder != nil {
 			state.KnownPosition = h.holder.GetKnownPosition(query.Group)

@@ -111,7 +111,7 @@ func (r *Replica) stopRaft() {
 
 // IsActive reports whether the replica may exchange Raft messages and answer requests.
 func (r *Replica) IsActive() bool {
-	generation := r.host.table.GetRoute(r.group).Position.GetGeneration()
+	generation := r.host.table.Routes.GetRoute(r.group).Position.GetGeneration()
 	return r.node != nil && !r.host.writer.isStalled() && !r.host.isRevoked() && !r.isForked() &&
 		(r.machine == nil || generation <= r.machine.GetApplied().GetGeneration())
 }
@@ -159,20 +159,20 @@ func (r *Replica) tickReplica() {
 
 // isListed reports whether the newest known route has the replica.
 func (r *Replica) isListed() bool {
-	_, isMember := r.host.table.GetRoute(r.group).FindReplica(r.id)
+	_, isMember := r.host.table.Routes.GetRoute(r.group).FindReplica(r.id)
 	return isMember
 }
 
 // IsOutdated reports whether a route that is newer than the replica's own omits it, or shows that it must not lead.
 // It must then answer no request, but keeps voting until a poll shows that the group no longer needs it.
 func (r *Replica) IsOutdated() bool {
-	return r.host.table.GetRoute(r.group).Position > r.getRoute().Position && !r.isListed() || r.isOutdatedLeader()
+	return r.host.table.Routes.GetRoute(r.group).Position > r.getRoute().Position && !r.isListed() || r.isOutdatedLeader()
 }
 
 // isOutdatedLeader reports whether the replica leads although its log lacks the configuration change of a known route.
 // It has then been deposed, or its whole majority was restored from backups.
 func (r *Replica) isOutdatedLeader() bool {
-	return r.leadsWithoutRoute(r.host.table.GetRoute(r.group).Position)
+	return r.leadsWithoutRoute(r.host.table.Routes.GetRoute(r.group).Position)
 }
 
 // ContradictsRoute reports whether a route at known would show the replica to be forked or an outdated leader.
@@ -190,7 +190,9 @@ func (r *Replica) leadsWithoutRoute(known protocol.Position) bool {
 
 // isForked reports whether the replica has applied another entry at the position of a known route.
 // Its log then contradicts that of other witnesses, so it counts as disqualified.
-func (r *Replica) isForked() bool { return r.hasSkippedRoute(r.host.table.GetRoute(r.group).Position) }
+func (r *Replica) isForked() bool {
+	return r.hasSkippedRoute(r.host.table.Routes.GetRoute(r.group).Position)
+}
 
 func (r *Replica) hasSkippedRoute(known protocol.Position) bool {
 	return r.machine != nil && known > r.getRoute().Position && known <= r.machine.GetApplied()
@@ -271,7 +273,7 @@ func (r *Replica) appendToStorage(message *raftpb.Message) {
 		}
 		r.installMachine(r.receivedMachine, snapshot.GetMetadata().GetTerm())
 		r.unapplied = nil // Its tests belong to the replaced state machine.
-		r.host.table.MergeRoute(r.getRoute())
+		r.host.table.Routes.MergeRoute(r.getRoute())
 	}
 	assertNoError(r.entries.Append(message.GetEntries()))
 	if r.leadership != nil {
@@ -348,7 +350,7 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 			r.containRaftPanic(func() { r.node.ApplyConfChange(applied.change) })
 			// A removed witness deletes its replica only after at least half of the voters report this write.
 			r.submitWrite(r.newWrite(nil), nil)
-			r.host.table.MergeRoute(r.getRoute())
+			r.host.table.Routes.MergeRoute(r.getRoute())
 		}
 		if r.machine.GetFormat() != previousFormat {
 			// An older release replays the log up to the written commit index, and so refuses it at its start.

@@ -9,7 +9,7 @@ import (
 // A revocation can become void, and a group may then need the logs of its revoked witnesses. The replicas of a
 // revoked peer are therefore only suspended: they are not active and do not poll, as if the process were paused.
 
-func (h *Host) isRevoked() bool { return h.table.IsRevoked(h.reactor.Self) }
+func (h *Host) isRevoked() bool { return h.table.Orders.IsRevoked(h.reactor.Self) }
 
 // ResignLeaderships makes each leader a follower in the next term, which fails its pending requests.
 // A suspended leader gets no ticks, and so would never step down.

@@ -91,7 +91,7 @@ func (f *messageFixture) restartHost() {
 	})
 	testassert.RequireNoError(f.t, err)
 	if f.polledWatermarks != nil {
-		f.table.MergePeer(protocol.PeerRecord{ID: outsiderID, Revision: 1, Address: "monitor:7100"})
+		f.table.Peers.MergePeer(protocol.PeerRecord{ID: outsiderID, Revision: 1, Address: "monitor:7100"})
 	}
 	f.reactor.Flush()
 }
@@ -121,7 +121,7 @@ func (f *messageFixture) deliverRaftMessage(sender protocol.PeerID, message *raf
 // gossipOutsider makes the gossiped route list a peer that the group has not added.
 func (f *messageFixture) gossipOutsider() {
 	members := append(slices.Clone(initialRoute.Members), protocol.Member{Peer: outsiderID, Replica: outsiderID})
-	f.table.MergeRoute(protocol.Route{Position: initialRoute.Position + 1, Members: members})
+	f.table.Routes.MergeRoute(protocol.Route{Position: initialRoute.Position + 1, Members: members})
 }
 
 // newAppend returns an append that commits one entry after the first snapshot.

@@ -108,7 +108,7 @@ func (h *Host) handleRecordWatermarks(request reactor.Request, message *protocol
 		known := h.monitored[message.Group]
 		known.mergeMarks(message.Watermarks)
 		h.monitored[message.Group] = known
-		if h.table.GetRoute(message.Group).HasPeer(request.Caller.ID) {
+		if h.table.Routes.GetRoute(message.Group).HasPeer(request.Caller.ID) {
 			reported := h.monitoredByMembers[message.Group]
 			reported.mergeMarks(message.Watermarks)
 			h.monitoredByMembers[message.Group] = reported

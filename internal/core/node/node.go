@@ -60,7 +60,7 @@ type Node struct {
 
 // New starts a peer. It fails only if the witness records are inconsistent.
 func New(config Config) (*Node, error) {
-	config.Reactor.SetPeerFormats(config.Table.GetSupportedFormat)
+	config.Reactor.SetPeerFormats(config.Table.Peers.GetSupportedFormat)
 	witnessService, err := witness.New(config.Reactor, config.Table, config.WitnessLog, config.WitnessRecords, config.VolatileWatermarks)
 	if err != nil {
 		return nil, err
@@ -95,7 +95,9 @@ func (n *Node) SetState(state protocol.PeerState) {
 }
 
 // IsEvacuating reports whether the peer is evacuating, on its own report or the administrator's order.
-func (n *Node) IsEvacuating() bool { return n.table.IsEvacuating(n.reactor.Self) || n.IsRevoked() }
+func (n *Node) IsEvacuating() bool {
+	return n.table.Peers.IsEvacuating(n.reactor.Self) || n.IsRevoked()
+}
 
 // IsEmpty reports whether the disk has no copy and no custody log.
 func (n *Node) IsEmpty() bool { return n.Holder.IsEmpty() && n.Witness.IsEmpty() }

@@ -3,7 +3,7 @@ package node
 import "custody/internal/core/directory"
 
 // IsRevoked reports whether the peer has learned that it is revoked.
-func (n *Node) IsRevoked() bool { return n.table.IsRevoked(n.reactor.Self) }
+func (n *Node) IsRevoked() bool { return n.table.Orders.IsRevoked(n.reactor.Self) }
 
 // watchRevocation withdraws the peer while its table has an order that revokes it. The revocation of that order's
 // signer can make the order void, so a withdrawal destroys nothing that the peer would need to return to service.

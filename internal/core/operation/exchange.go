@@ -47,7 +47,7 @@ type pingKey struct {
 
 // startMonitor takes the number of earlier attempts that failed. The callback of exchange must call stopChecks.
 func (c *Client) startMonitor(peer protocol.PeerID, exchange Exchange, failureCount int, stallTimeout time.Duration) *monitor {
-	if c.table.IsOutboundOnly(peer) {
+	if c.table.Peers.IsOutboundOnly(peer) {
 		failureCount++ // A relayed ping crosses two paths, and may need a handshake on each.
 	}
 	now := c.reactor.GetNow()

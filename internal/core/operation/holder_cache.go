@@ -33,7 +33,7 @@ func (c *Client) SuggestHolder(object protocol.ObjectID, holder protocol.PeerID)
 }
 
 func (c *Client) suggestLocation(object protocol.ObjectID, location protocol.Location) {
-	c.holders.setLocation(object, location, c.table.GetSettings().Epoch/epochLifetimeRatio)
+	c.holders.setLocation(object, location, c.table.Orders.GetSettings().Epoch/epochLifetimeRatio)
 }
 
 func (c *holderCache) findEntry(object protocol.ObjectID) (entry *holderEntry, key uint32) {

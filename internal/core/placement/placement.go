@@ -38,9 +38,9 @@ func ChoosePeers(
 	sample := drawSample(r, table, func(id protocol.PeerID) bool { return !route.HasPeer(id) && isAllowed(id) })
 	candidates := make([]candidate, len(sample))
 	for index, id := range sample {
-		record, _ := table.GetPeer(id)
+		record, _ := table.Peers.GetPeer(id)
 		candidates[index] = candidate{id, getPenalty(record)}
-		if r.IsSuspect(id) || table.IsReportedAbsent(id) {
+		if r.IsSuspect(id) || table.Peers.IsReportedAbsent(id) {
 			candidates[index].penalty += suspectPenalty
 		}
 	}
@@ -55,11 +55,11 @@ func ChoosePeers(
 // drawSample returns absent peers only if no other qualifies, because a report of absence may be out of date.
 func drawSample(r *reactor.Reactor, table *directory.Table, isAllowed func(protocol.PeerID) bool) []protocol.PeerID {
 	isEligibleIfPresent := func(id protocol.PeerID) bool {
-		record, _ := table.GetPeer(id)
-		return table.IsEligibleIfPresent(&record)
+		record, _ := table.Peers.GetPeer(id)
+		return table.Peers.IsEligibleIfPresent(&record)
 	}
 	sample := make([]protocol.PeerID, 0, sampleSize)
-	for _, isEligible := range []func(protocol.PeerID) bool{table.IsEligible, isEligibleIfPresent} {
+	for _, isEligible := range []func(protocol.PeerID) bool{table.Peers.IsEligible, isEligibleIfPresent} {
 		for id := range membership.DrawPeers(r.Random, table) {
 			if isEligible(id) && isAllowed(id) {
 				sample = append(sample, id)

@@ -23,10 +23,10 @@ type Pool struct {
 }
 
 func (p Pool) describePeer(id protocol.PeerID) (candidate Candidate, isAllowed bool) {
-	record, _ := p.Table.GetPeer(id)
+	record, _ := p.Table.Peers.GetPeer(id)
 	record.ID = id
 	candidate, isAllowed = p.Describe(record)
-	candidate.ID, candidate.IsSuspect = id, p.Reactor.IsSuspect(id) || p.Table.IsReportedAbsent(id)
+	candidate.ID, candidate.IsSuspect = id, p.Reactor.IsSuspect(id) || p.Table.Peers.IsReportedAbsent(id)
 	candidate.IsCollector = id == p.Collector && !candidate.isLastResort()
 	return candidate, isAllowed
 }

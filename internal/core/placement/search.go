@@ -189,7 +189,7 @@ func (s *runningSearch) recordAnswer(candidate Candidate, offer *protocol.Offer,
 		// A slot is soon free again. Offers without the limit end these repetitions.
 		candidate.busyCount, candidate.load = candidate.busyCount+1, nil
 		s.Candidates = append(s.Candidates, candidate)
-	case code == protocol.CodeIneligible && s.Table.GetSupportedFormat(candidate.ID) == protocol.FormatBase, err == nil && report.IsFull:
+	case code == protocol.CodeIneligible && s.Table.Peers.GetSupportedFormat(candidate.ID) == protocol.FormatBase, err == nil && report.IsFull:
 		// A peer of the base format reports IsFull only for some offers, and refuses the others for any cause with this code.
 		s.result.LacksSpace = s.acceptedCount == 0
 	case err != nil:

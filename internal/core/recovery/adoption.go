@@ -118,7 +118,7 @@ func listAwaitedPeers(table *directory.Table, progress *protocol.RecoveryProgres
 			peers = append(peers, member.Peer)
 		}
 	}
-	return slices.DeleteFunc(peers, table.IsRetired)
+	return slices.DeleteFunc(peers, table.Peers.IsRetired)
 }
 
 // isComplete reports whether all runs together have asked every peer.

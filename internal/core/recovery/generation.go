@@ -42,7 +42,7 @@ func (r *Run) sendPolls(peers []protocol.PeerID, request *protocol.PollGroups, d
 // confirmPoll asks the members of the newest route again, until it is a route that was known before they were asked.
 // An earlier answer may precede the replica of a witness that was recruited during the poll.
 func (r *Run) confirmPoll(g *groupRun, done func()) {
-	g.poll.route = r.config.Table.GetRoute(g.Group)
+	g.poll.route = r.config.Table.Routes.GetRoute(g.Group)
 	if g.poll.checkMajorityIsLost() != nil {
 		done()
 		return
@@ -52,9 +52,9 @@ func (r *Run) confirmPoll(g *groupRun, done func()) {
 		if state.Replica != 0 {
 			g.poll.sources = append(g.poll.sources, sourceReplica{member.Peer, *state})
 		}
-		r.config.Table.MergeRoute(state.Route)
+		r.config.Table.Routes.MergeRoute(state.Route)
 	}, func() {
-		if r.config.Table.GetRoute(g.Group).Position == g.poll.route.Position {
+		if r.config.Table.Routes.GetRoute(g.Group).Position == g.poll.route.Position {
 			done()
 		} else {
 			r.confirmPoll(g, done)
@@ -65,7 +65,7 @@ func (r *Run) confirmPoll(g *groupRun, done func()) {
 // pollMembers calls visit with the state of each member that answers and is not retired, and then runs done.
 func (r *Run) pollMembers(g *groupRun, members []protocol.Member, visit func(protocol.Member, *protocol.ReplicaState), done func()) {
 	visitItems(members, len(members), func(member protocol.Member, done func()) {
-		if r.unresponsivePeers[member.Peer] || r.config.Table.IsRetired(member.Peer) {
+		if r.unresponsivePeers[member.Peer] || r.config.Table.Peers.IsRetired(member.Peer) {
 			done()
 			return
 		}
@@ -85,7 +85,7 @@ func (r *Run) recordStates(peer protocol.PeerID, states *protocol.GroupStates) {
 	for _, state := range states.Replicas {
 		if g := r.groupsByID[state.Route.Group]; g != nil {
 			g.poll.sources = append(g.poll.sources, sourceReplica{peer, state})
-			r.config.Table.MergeRoute(state.Route)
+			r.config.Table.Routes.MergeRoute(state.Route)
 		}
 	}
 	for _, claim := range states.Claims {
@@ -98,7 +98,7 @@ func (r *Run) recordStates(peer protocol.PeerID, states *protocol.GroupStates) {
 // planGenerations finds the generation that an earlier run created for each group, or else plans the next one.
 func (r *Run) planGenerations(done func()) {
 	peerCount, responsive := len(r.listUnretiredPeers()), r.listResponsivePeers()
-	substitutes := slices.DeleteFunc(slices.Clone(responsive), func(peer protocol.PeerID) bool { return !r.config.Table.IsEligible(peer) })
+	substitutes := slices.DeleteFunc(slices.Clone(responsive), func(peer protocol.PeerID) bool { return !r.config.Table.Peers.IsEligible(peer) })
 	if len(substitutes) == 0 {
 		substitutes = responsive
 	}
@@ -131,7 +131,7 @@ func (r *Run) planGenerations(done func()) {
 // The replies to the poll are large, so their timeout may be due to the caller's own link.
 func (r *Run) mayHaveSlowMajority(g *groupRun) bool {
 	slowCount := len(g.poll.listVoters(func(voter protocol.Member) bool {
-		return !g.poll.isAlive(voter) && r.pingedPeers[voter.Peer] && !r.polledPeers[voter.Peer] && !r.config.Table.IsRetired(voter.Peer)
+		return !g.poll.isAlive(voter) && r.pingedPeers[voter.Peer] && !r.polledPeers[voter.Peer] && !r.config.Table.Peers.IsRetired(voter.Peer)
 	}))
 	return slowCount > 0 && g.poll.isMajority(len(g.poll.listVoters(g.poll.isAlive))+slowCount)
 }
@@ -141,7 +141,7 @@ func (r *Run) resumeGeneration(g *groupRun, status *protocol.GroupStatus) error 
 	if !g.acceptsCopies && g.checkNeedsRecovery() != nil {
 		return g.checkNeedsRecovery()
 	}
-	g.route = r.config.Table.GetRoute(g.Group)
+	g.route = r.config.Table.Routes.GetRoute(g.Group)
 	g.Generation, g.IsResumed = g.route.Position.GetGeneration(), true
 	// Of a finished recovery only the quarantined versions remain, and the names whose headers a rescue may have made readable.
 	g.IsOpen, g.IsFinished, g.ConfirmsAbsence = !status.Recovering, !status.Recovering, !status.Recovering
@@ -195,7 +195,7 @@ func (r *Run) awaitUnreachableWitnesses(g *groupRun) error {
 		return nil
 	}
 	// The voters that are not revoked may form a majority elsewhere, unless they are too few.
-	if unrevoked := g.poll.listVoters(func(voter protocol.Member) bool { return !r.config.Table.IsRevoked(voter.Peer) }); !g.poll.isMajority(len(unrevoked)) {
+	if unrevoked := g.poll.listVoters(func(voter protocol.Member) bool { return !r.config.Table.Orders.IsRevoked(voter.Peer) }); !g.poll.isMajority(len(unrevoked)) {
 		for _, member := range g.poll.route.Members {
 			if slices.Contains(g.UnreachableWitnesses, member.Peer) && !slices.Contains(g.Survivors, member.Peer) {
 				g.plan.awaitedWitnesses = append(g.plan.awaitedWitnesses, protocol.Member{Peer: member.Peer, Replica: member.Replica})
@@ -209,7 +209,7 @@ func (r *Run) awaitUnreachableWitnesses(g *groupRun) error {
 
 func (r *Run) findUnreachableWitnesses(g *groupRun) {
 	for _, member := range g.poll.route.Members {
-		if r.unresponsivePeers[member.Peer] && !r.config.Table.IsRetired(member.Peer) {
+		if r.unresponsivePeers[member.Peer] && !r.config.Table.Peers.IsRetired(member.Peer) {
 			g.UnreachableWitnesses = append(g.UnreachableWitnesses, member.Peer)
 		}
 	}
@@ -263,7 +263,7 @@ func (r *Run) bootstrapGenerations(done func()) {
 				g.Err = fmt.Errorf("start generation %d on peer %s, which is safe to repeat: %w", g.Generation, g.plan.bootstrapMember, err)
 			} else {
 				g.route = *route
-				r.config.Table.MergeRoute(g.route)
+				r.config.Table.Routes.MergeRoute(g.route)
 			}
 			done()
 		})

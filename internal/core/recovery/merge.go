@@ -90,7 +90,7 @@ func (r *Run) awaitMerges(g *groupRun, released []protocol.Member, deadline reac
 			isMerging := func(member protocol.Member) bool { return hasLedger[member.Peer] && events.GetNow() < deadline }
 			hasNoLedger := func(member protocol.Member) bool {
 				isPresent, hasAnswered := hasLedger[member.Peer]
-				return hasAnswered && !isPresent || r.config.Table.IsRetired(member.Peer)
+				return hasAnswered && !isPresent || r.config.Table.Peers.IsRetired(member.Peer)
 			}
 			releasable := slices.DeleteFunc(slices.Clone(awaited), func(member protocol.Member) bool {
 				return isMerging(member) || !hasNoLedger(member) && !r.options.AcceptsStale

@@ -24,7 +24,7 @@ func (r *Run) describePage(g *groupRun, records []protocol.Record, done func()) 
 	for index := range records {
 		switch record := &records[index]; {
 		case len(record.Name) > 0:
-		case record.Damage == protocol.CodeUnrecovered || r.config.Table.IsRetired(record.GetHolder()):
+		case record.Damage == protocol.CodeUnrecovered || r.config.Table.Peers.IsRetired(record.GetHolder()):
 			g.NamelessCount++
 		default:
 			readable = append(readable, record.Label.Object)

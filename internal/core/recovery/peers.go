@@ -25,7 +25,7 @@ const (
 // listPeers returns the sorted IDs of the known peers whose record isSelected accepts.
 func (r *Run) listPeers(isSelected func(protocol.PeerRecord) bool) []protocol.PeerID {
 	peers := []protocol.PeerID{}
-	for record := range r.config.Table.IterateAllRecords {
+	for record := range r.config.Table.Peers.IterateAllRecords {
 		if isSelected(record) {
 			peers = append(peers, record.ID)
 		}
@@ -36,13 +36,13 @@ func (r *Run) listPeers(isSelected func(protocol.PeerRecord) bool) []protocol.Pe
 // listUnretiredPeers returns every peer that may have a copy or a replica, however long it has been absent.
 // Only a revocation or the peer's own departure removes it, so a split cannot pass for a loss. It omits skippedPeers.
 func (r *Run) listUnretiredPeers() []protocol.PeerID {
-	return excludePeers(r.listPeers(func(record protocol.PeerRecord) bool { return !r.config.Table.IsRetired(record.ID) }), r.skippedPeers)
+	return excludePeers(r.listPeers(func(record protocol.PeerRecord) bool { return !r.config.Table.Peers.IsRetired(record.ID) }), r.skippedPeers)
 }
 
 // listRevokedPeers omits the peers that left with an empty disk.
 func (r *Run) listRevokedPeers() []protocol.PeerID {
-	peers := append(r.config.Table.ListRemovedPeers(), r.listPeers(func(record protocol.PeerRecord) bool {
-		return r.config.Table.IsRevoked(record.ID) && record.State != protocol.PeerLeft
+	peers := append(r.config.Table.Orders.ListRemovedPeers(), r.listPeers(func(record protocol.PeerRecord) bool {
+		return r.config.Table.Orders.IsRevoked(record.ID) && record.State != protocol.PeerLeft
 	})...)
 	slices.Sort(peers)
 	return slices.Compact(peers)

@@ -58,7 +58,7 @@ func StartService(config ServiceConfig, saved protocol.SavedGenerations) {
 	}
 	for _, route := range saved.Fences {
 		s.fences[route.Group] = route
-		config.Table.MergeRoute(route)
+		config.Table.Routes.MergeRoute(route)
 	}
 	s.importDirectory()
 	s.watchReplicas()
@@ -78,7 +78,7 @@ func (s *Service) importDirectory() {
 		}
 	}
 	for _, group := range table.GetArchive().ListGroupIDs() {
-		s.addFence(table.GetRoute(group))
+		s.addFence(table.Routes.GetRoute(group))
 	}
 	s.runAfterSave(func(error) {})
 }
@@ -145,7 +145,7 @@ func (s *Service) handlePoll(request reactor.Request, query *protocol.PollGroups
 	if reply == nil {
 		return
 	}
-	states := &protocol.GroupStates{SupportedFormat: s.config.Table.GetSupportedFormat(s.config.Reactor.Self)}
+	states := &protocol.GroupStates{SupportedFormat: s.config.Table.Peers.GetSupportedFormat(s.config.Reactor.Self)}
 	for _, group := range query.Groups {
 		if state := s.config.Witness.GetReplicaState(group); state.Replica != 0 {
 			states.Replicas = append(states.Replicas, *state)
@@ -159,7 +159,7 @@ func (s *Service) handlePoll(request reactor.Request, query *protocol.PollGroups
 
 // checkGeneration returns an error with CodeSuperseded if the known route of a group is from a generation after expected.
 func (s *Service) checkGeneration(group protocol.GroupID, expected protocol.Generation) *protocol.Error {
-	if known := s.config.Table.GetRoute(group).Position.GetGeneration(); known > expected {
+	if known := s.config.Table.Routes.GetRoute(group).Position.GetGeneration(); known > expected {
 		return protocol.NewError(protocol.CodeSuperseded, "another recovery has started generation %d of group %d, expected at most %d", known, group, expected)
 	}
 	return nil

@@ -34,7 +34,7 @@ func (r *Run) checkWaitingVoters(g *groupRun) error {
 	slices.Sort(awaited)
 	mayReturn := slices.DeleteFunc(slices.Compact(slices.Clone(awaited)), func(peer protocol.PeerID) bool {
 		hasLog := slices.ContainsFunc(g.poll.sources, func(found sourceReplica) bool { return found.peer == peer && !found.IsRetired })
-		return r.config.Table.IsRetired(peer) || !hasLog && !r.unresponsivePeers[peer]
+		return r.config.Table.Peers.IsRetired(peer) || !hasLog && !r.unresponsivePeers[peer]
 	})
 	switch {
 	case len(g.WaitingWitnesses) == 0 || r.options.IsDryRun:

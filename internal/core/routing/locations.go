@@ -25,7 +25,7 @@ func (r *Router) NeedsComparison(group protocol.GroupID, location protocol.Locat
 
 // checkRoute is checkGeneration for an answer whose witnesses had reached position. It also returns an error if a later route is known.
 func (r *Router) checkRoute(group protocol.GroupID, position protocol.Position, generation protocol.Generation) error {
-	newest := r.table.GetRoute(group).Position
+	newest := r.table.Routes.GetRoute(group).Position
 	if r.viewer != nil {
 		newest = r.viewer.getRoutePosition(group)
 	}
@@ -37,7 +37,7 @@ func (r *Router) checkRoute(group protocol.GroupID, position protocol.Position, 
 
 // checkGeneration returns an error if a later generation of the group is known.
 func (r *Router) checkGeneration(group protocol.GroupID, generation protocol.Generation) error {
-	newest := max(r.table.GetRoute(group).Position, r.GetApplied(group)).GetGeneration()
+	newest := max(r.table.Routes.GetRoute(group).Position, r.GetApplied(group)).GetGeneration()
 	if r.viewer != nil {
 		newest = max(newest, r.viewer.generations[group])
 	}
@@ -49,7 +49,7 @@ func (r *Router) checkGeneration(group protocol.GroupID, generation protocol.Gen
 
 func (r *Router) mergeContacts(contacts []protocol.PeerRecord) {
 	if r.viewer != nil && !r.viewer.IsAdministrator {
-		r.table.MergeContacts(contacts)
+		r.table.Peers.MergeContacts(contacts)
 		// The client is about to dial these peers, and a comparison may be trying an outdated address of the profile.
 		for _, contact := range contacts {
 			if r.viewer.dialCounts[contact.ID] > 0 {
@@ -61,6 +61,6 @@ func (r *Router) mergeContacts(contacts []protocol.PeerRecord) {
 
 // CanResolve reports whether a client has the record of a peer, or may pull the directory for it.
 func (r *Router) CanResolve(peer protocol.PeerID) bool {
-	_, isKnown := r.table.GetPeer(peer)
+	_, isKnown := r.table.Peers.GetPeer(peer)
 	return isKnown || r.viewer.IsAdministrator
 }

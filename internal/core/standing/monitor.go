@@ -148,7 +148,7 @@ func (m *Monitor) isConnected() bool {
 // needsLease reports whether this peer is a witness, or the checks of others depend on it for lack of witnesses.
 func (m *Monitor) needsLease() bool {
 	self := m.reactor.Self
-	return m.table.GetReplicaCount(self) > 0 || m.table.GetWitnessCount() < directory.SampleSize && !m.table.IsOutboundOnly(self)
+	return m.table.Routes.GetReplicaCount(self) > 0 || m.table.Routes.GetWitnessCount() < directory.SampleSize && !m.table.Peers.IsOutboundOnly(self)
 }
 
 // isIdle reports whether no check is running or scheduled. Only a client, a pause or a new replica then starts one.
@@ -259,7 +259,7 @@ func (m *Monitor) askPeer(peer protocol.PeerID, done func(protocol.Message)) {
 func (m *Monitor) fetchNewerRoutes(peer protocol.PeerID, view *protocol.View, done func(protocol.Message)) {
 	request := &protocol.GetView{}
 	for _, known := range view.Generations {
-		if known.Generation > m.table.GetRoute(known.Group).Position.GetGeneration() && len(request.Groups) < protocol.MaxViewGroupCount {
+		if known.Generation > m.table.Routes.GetRoute(known.Group).Position.GetGeneration() && len(request.Groups) < protocol.MaxViewGroupCount {
 			request.Groups = append(request.Groups, known.Group)
 		}
 	}
@@ -268,7 +268,7 @@ func (m *Monitor) fetchNewerRoutes(peer protocol.PeerID, view *protocol.View, do
 		return
 	}
 	reactor.CallInBackground(m.reactor, peer, request, callTimeout, func(next *protocol.View, err error) {
-		if err == nil && len(slices.DeleteFunc(next.Routes, func(route protocol.Route) bool { return !m.table.MergeRoute(route) })) > 0 {
+		if err == nil && len(slices.DeleteFunc(next.Routes, func(route protocol.Route) bool { return !m.table.Routes.MergeRoute(route) })) > 0 {
 			m.fetchNewerRoutes(peer, next, done)
 		} else {
 			done(nil)

@@ -59,7 +59,7 @@ func (m *Monitor) interceptGroupRequest(request reactor.Request, message *protoc
 		m.proxyRevokedRequest(request, message)
 	case !m.isAdmitted:
 		request.Reply(protocol.NewError(protocol.CodeNotWitness, "peer %s is checking that it still belongs to the archive", m.reactor.Self))
-	case message.MayProxy && !m.table.GetRoute(message.Group).HasPeer(m.reactor.Self):
+	case message.MayProxy && !m.table.Routes.GetRoute(message.Group).HasPeer(m.reactor.Self):
 		m.proxyLocate(request, message)
 	case !m.isConnected() || m.isUnverified():
 		next(request.MapReply(markIsolated), message)
@@ -97,9 +97,9 @@ func (m *Monitor) addContacts(request *protocol.GroupRequest, reply protocol.Mes
 		return reply
 	}
 	response := *original
-	response.Contacts = m.table.AppendContacts(response.Contacts, protocol.ListNamedPeers(response.Body.Message)...)
+	response.Contacts = m.table.Peers.AppendContacts(response.Contacts, protocol.ListNamedPeers(response.Body.Message)...)
 	if response.Route.Position > request.KnownRoute && request.Origin.ID == 0 {
-		response.Contacts = m.table.AppendWitnessContacts(response.Contacts, response.Route)
+		response.Contacts = m.table.Peers.AppendWitnessContacts(response.Contacts, response.Route)
 	}
 	return &response
 }
@@ -110,19 +110,19 @@ func (m *Monitor) proxyLocate(request reactor.Request, message *protocol.GroupRe
 		request.Reply(protocol.NewError(protocol.CodeDenied, "only a witness accepts %s", protocol.GetMessageName(message.Body.Message)))
 		return
 	}
-	if route := m.table.GetRoute(message.Group); m.isMajorityAbsent(route) {
+	if route := m.table.Routes.GetRoute(message.Group); m.isMajorityAbsent(route) {
 		request.Reply(&protocol.GroupResponse{Applied: route.Position, Route: route, Body: protocol.Operation{Message: &protocol.Location{LacksLeader: true}}})
 		return
 	}
 	m.proxyRequest(request, protocol.Caller{}, message, func(response *protocol.GroupResponse) {
-		response.Leader, response.Route = m.router.GetLeader(message.Group), m.table.GetRoute(message.Group)
+		response.Leader, response.Route = m.router.GetLeader(message.Group), m.table.Routes.GetRoute(message.Group)
 	})
 }
 
 func (m *Monitor) isMajorityAbsent(route protocol.Route) bool {
 	absentCount := 0
 	for _, member := range route.Members {
-		if !member.IsLearner && (m.table.IsAbsent(member.Peer) || m.table.IsRetired(member.Peer)) {
+		if !member.IsLearner && (m.table.Peers.IsAbsent(member.Peer) || m.table.Peers.IsRetired(member.Peer)) {
 			absentCount++
 		}
 	}
@@ -131,11 +131,11 @@ func (m *Monitor) isMajorityAbsent(route protocol.Route) bool {
 
 // proxyRevokedRequest asks a group in the name of a revoked peer, which learns neither its members nor their addresses.
 func (m *Monitor) proxyRevokedRequest(request reactor.Request, message *protocol.GroupRequest) {
-	if denial := m.table.AuthorizeGroupRequest(request.Caller, message.Body.Message); denial != nil {
+	if denial := m.table.Orders.AuthorizeGroupRequest(request.Caller, message.Body.Message); denial != nil {
 		request.Reply(denial)
 		return
 	}
-	if !m.table.MayProxyRevoked(m.reactor.Self, request.Caller, message.Body.Message) {
+	if !m.table.Orders.MayProxyRevoked(m.reactor.Self, request.Caller, message.Body.Message) {
 		request.Reply(protocol.NewError(protocol.CodeNotWitness, "peer %s is not the receiver of a salvage of %s", m.reactor.Self, request.Caller.ID))
 		return
 	}

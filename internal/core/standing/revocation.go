@@ -24,7 +24,7 @@ type withdrawal struct {
 	isExchangingOrders bool
 }
 
-func (m *Monitor) isRevoked() bool { return m.table.IsRevoked(m.reactor.Self) }
+func (m *Monitor) isRevoked() bool { return m.table.Orders.IsRevoked(m.reactor.Self) }
 
 func (m *Monitor) newRevokedError() *protocol.Error {
 	return protocol.NewError(protocol.CodeUnreachable, "peer %s is revoked", m.reactor.Self)
@@ -67,7 +67,7 @@ func (m *Monitor) mergeRevocation(peer protocol.PeerID, revocation *protocol.Rev
 		m.table.PreferContact(peer) // The revocation makes this peer erase most addresses.
 	}
 	// The contact of a retired peer outranks every record of that peer, and this table may gossip again.
-	m.table.MergeContacts(slices.DeleteFunc(revocation.Contacts, func(contact protocol.PeerRecord) bool { return contact.State == protocol.PeerLeft }))
+	m.table.Peers.MergeContacts(slices.DeleteFunc(revocation.Contacts, func(contact protocol.PeerRecord) bool { return contact.State == protocol.PeerLeft }))
 	for _, order := range revocation.Orders {
 		if _, err := m.table.MergeOrder(order); err != nil {
 			m.reactor.Logger.Warn("a peer sent an invalid order", "remote_id", peer, "error", err)
@@ -80,17 +80,17 @@ func (m *Monitor) mergeRevocation(peer protocol.PeerID, revocation *protocol.Rev
 
 // getRevocation returns the reply to the GetView of a caller that is revoked or has expired.
 func (m *Monitor) getRevocation(caller protocol.Caller, query *protocol.GetView) protocol.Message {
-	order, isRevoked := m.table.GetRevocation(caller.ID)
+	order, isRevoked := m.table.Orders.GetRevocation(caller.ID)
 	if caller.Role != protocol.RolePeer || !isRevoked {
 		return protocol.NewStandingDenial(caller)
 	}
 	revocation := &protocol.Revocation{Orders: []protocol.SignedOrder{order}, IsProxy: !m.isRevoked()}
-	if salvage := m.table.GetSalvage(caller.ID); salvage.Serial != 0 {
-		revocation.Orders, revocation.Contacts = append(revocation.Orders, salvage.Order), m.table.AppendContacts(nil, salvage.Receiver)
+	if salvage := m.table.Orders.GetSalvage(caller.ID); salvage.Serial != 0 {
+		revocation.Orders, revocation.Contacts = append(revocation.Orders, salvage.Order), m.table.Peers.AppendContacts(nil, salvage.Receiver)
 	}
 	for _, known := range query.KnownRoutes {
 		// An older route may precede the caller's recruitment.
-		if route := m.table.GetRoute(known.Group); route.Position >= known.Position && !route.HasPeer(caller.ID) {
+		if route := m.table.Routes.GetRoute(known.Group); route.Position >= known.Position && !route.HasPeer(caller.ID) {
 			revocation.FormerGroups = append(revocation.FormerGroups, known.Group)
 		}
 	}

@@ -26,24 +26,24 @@ func (r *repairer) balanceReplicas(voters voterSet) {
 	}
 	// The failure of a domain with half of the voters would stop the group.
 	concentrated := followers.filterVoters(func(voter voterFacts) bool {
-		record, _ := r.table.GetPeer(voter.Peer)
+		record, _ := r.table.Peers.GetPeer(voter.Peer)
 		return record.Domain != "" && 2*r.countDomainMembers(record.Domain, protocol.Member{}) >= len(voters)
 	})
 	if !r.moveFullestReplica(concentrated, sharedDomainPenalty/2) {
-		r.moveFullestReplica(followers.filterVoters(func(voter voterFacts) bool { return r.table.GetReplicaCount(voter.Peer) > r.getReplicaShare() }), minReplicaGain)
+		r.moveFullestReplica(followers.filterVoters(func(voter voterFacts) bool { return r.table.Routes.GetReplicaCount(voter.Peer) > r.getReplicaShare() }), minReplicaGain)
 	}
 }
 
 // getReplicaShare returns the mean number of replicas of an eligible peer, rounded up.
 func (r *repairer) getReplicaShare() int {
-	archive, peerCount := r.table.GetArchive(), max(1, r.table.GetEligibleCount())
+	archive, peerCount := r.table.GetArchive(), max(1, r.table.Peers.GetEligibleCount())
 	return (archive.GroupCount*archive.WitnessCount + peerCount - 1) / peerCount
 }
 
 // moveSlowReplica reports whether it began to replace a follower with a slow uplink. Any faster peer may succeed it, if
 // minNonWitnessCount faster ones stay outside the group. Otherwise slow peers would have to hold the group's documents.
 func (r *repairer) moveSlowReplica(slow protocol.Member) bool {
-	isFast := func(id protocol.PeerID) bool { return !r.table.HasSlowUplink(id) }
+	isFast := func(id protocol.PeerID) bool { return !r.table.Peers.HasSlowUplink(id) }
 	return len(r.drawNonWitnesses(minNonWitnessCount+1, isFast)) > minNonWitnessCount && r.startMove(slow, candidateLimits{maxPenalty: slowUplinkPenalty - 1})
 }
 
@@ -53,7 +53,7 @@ func (r *repairer) moveFullestReplica(followers voterSet, minGain int) bool {
 		return false
 	}
 	fullest := slices.MaxFunc(followers, func(left, right voterFacts) int {
-		return r.table.GetReplicaCount(left.Peer) - r.table.GetReplicaCount(right.Peer)
+		return r.table.Routes.GetReplicaCount(left.Peer) - r.table.Routes.GetReplicaCount(right.Peer)
 	}).Member
 	facts := r.getCandidateFacts(fullest.Peer, fullest)
 	facts.hasSlowUplink = false // Only moveSlowReplica may trade a fast holder for a slow one.

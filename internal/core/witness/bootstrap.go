@@ -77,7 +77,7 @@ func (s *Service) BootstrapGeneration(claim protocol.GenerationClaim, request *p
 			rebuilt.GetRecovery().AssumeFork()
 		}
 		// A witness that returns later may have reached the archive's target, and its ledger merges only into a group of that version.
-		rebuilt.RaiseFormat(max(request.Format, min(s.table.GetTargetFormat(), s.table.GetSupportedFormat(s.reactor.Self))))
+		rebuilt.RaiseFormat(max(request.Format, min(s.table.Orders.GetTargetFormat(), s.table.Peers.GetSupportedFormat(s.reactor.Self))))
 		rebuilt.GetRecovery().AwaitWitnesses(request.AwaitedWitnesses)
 		return rebuilt
 	}, func(route protocol.Route) { reply(&route) })

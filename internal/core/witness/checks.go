@@ -117,7 +117,7 @@ func (c *copyChecker) reportDamage(caller protocol.Caller, report *protocol.Repo
 
 // getMarkRevision returns 0 for a revoked holder, whose marks let other peers rescue their spares.
 func (c *copyChecker) getMarkRevision(holder protocol.PeerID) uint64 {
-	if c.table.IsRevoked(holder) {
+	if c.table.Orders.IsRevoked(holder) {
 		return 0
 	}
 	return c.leader.GetTerm()<<32 | uint64(c.damageReportCount)
@@ -147,7 +147,7 @@ func (c *copyChecker) decideCheck(check waitingCheck, isConfirmed bool) checkRes
 		}
 		if listedHolder != 0 {
 			facts.HasSuccessor, facts.FollowsListedCopy = listed.Transfer > ref.Transfer, listed.Transfer < ref.Transfer
-			facts.IsListedHolderRevoked, facts.IsListedDiskFaulty = c.table.IsRevoked(listedHolder), c.table.GetFault(listedHolder).IsDiskFault()
+			facts.IsListedHolderRevoked, facts.IsListedDiskFaulty = c.table.Orders.IsRevoked(listedHolder), c.table.Peers.GetFault(listedHolder).IsDiskFault()
 			facts.IsListedCopyVerified, facts.IsVerificationOverdue = c.verifier.isVerified(listed), c.verifier.isOverdue(listed)
 		}
 		action, reason := retention.DecideCopyAction(facts)

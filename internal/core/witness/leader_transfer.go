@@ -32,10 +32,10 @@ func (r *repairer) canLead(member protocol.Member) bool {
 // yieldLeadership reports whether this peer should not lead, and has asked another voter to take over.
 func (r *repairer) yieldLeadership() bool {
 	self := r.reactor.Self
-	if r.host.IsStopping() || r.table.IsEvacuating(self) || r.table.GetFault(self) == protocol.RefusalCannotDial {
+	if r.host.IsStopping() || r.table.Peers.IsEvacuating(self) || r.table.Peers.GetFault(self) == protocol.RefusalCannotDial {
 		return r.transferLeadership()
 	}
-	return r.table.HasSlowUplink(self) && r.transferToFastVoter()
+	return r.table.Peers.HasSlowUplink(self) && r.transferToFastVoter()
 }
 
 // transferLeadership reports whether it asked a healthy voter to take over.
@@ -44,7 +44,9 @@ func (r *repairer) transferLeadership() bool {
 }
 
 func (r *repairer) transferToFastVoter() bool {
-	return r.transferToLongestLog(func(member protocol.Member) bool { return r.canLead(member) && !r.table.HasSlowUplink(member.Peer) })
+	return r.transferToLongestLog(func(member protocol.Member) bool {
+		return r.canLead(member) && !r.table.Peers.HasSlowUplink(member.Peer)
+	})
 }
 
 // transferToLongestLog chooses the voter that can take over soonest among those that isAllowed accepts.

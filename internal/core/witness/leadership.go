@@ -140,7 +140,7 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 			return
 		}
 		limit = l.getPrepareLimit()
-		if !request.IsRescue && !l.table.IsEvacuating(caller.ID) {
+		if !request.IsRescue && !l.table.Peers.IsEvacuating(caller.ID) {
 			limit = min(limit, l.leader.GetLedger().GetTransfers().GetFreeTransferCount())
 		}
 		l.placer.recordBatch(request.Receiver, len(request.Copies))

@@ -23,7 +23,7 @@ func (s *Service) answerLocally(replica *multiraft.Replica, query protocol.Messa
 			return nil
 		}
 		location, _ := locateObject(getLedger(replica), query.Object)
-		location.IsHolderAbsent = s.table.IsAbsent(location.Holder) || s.table.IsRetired(location.Holder)
+		location.IsHolderAbsent = s.table.Peers.IsAbsent(location.Holder) || s.table.Peers.IsRetired(location.Holder)
 		return &location
 	default:
 		return nil
@@ -48,7 +48,7 @@ func (s *Service) reportObjects(replica *multiraft.Replica, objects []protocol.O
 			return protocol.NewError(protocol.CodeNotWitness, "witness %s is catching up with group %d", s.reactor.Self, state.GetRoute().Group)
 		}
 		// A restored log lacks the change of a known route. The caller may not know that route.
-		if known := s.table.GetRoute(state.GetRoute().Group).Position; known > report.Applied {
+		if known := s.table.Routes.GetRoute(state.GetRoute().Group).Position; known > report.Applied {
 			conflict = max(conflict, known)
 		}
 		location, refusal := locateObject(state, id)

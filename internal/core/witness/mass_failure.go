@@ -32,7 +32,7 @@ func (r *repairer) detectMassFailure(worst voterFacts) {
 	// Churn leaves absent holders suspect for good, and a lost group its dead witnesses. Neither shows a new failure.
 	maxFailureDuration := r.leader.GetIdleDuration(worst.Member) + massFailurePeriod
 	hasFailedWithVoter := func(peer protocol.PeerID) bool {
-		return r.table.GetReplicaCount(peer) > 0 && r.reactor.GetFailureDuration(peer) <= maxFailureDuration
+		return r.table.Routes.GetReplicaCount(peer) > 0 && r.reactor.GetFailureDuration(peer) <= maxFailureDuration
 	}
 	state := &r.massFailure
 	state.isDetected = !worst.isResponsive && (state.isDetected || r.reactor.CountSuspects(hasFailedWithVoter) >= massFailureSuspectCount)
@@ -48,5 +48,5 @@ func (r *repairer) awaitsRepairSlot(voters voterSet) bool {
 		interval = urgentRepairInterval
 	}
 	return r.massFailure.isDetected && r.reactor.GetNow()-r.massFailure.unreachableSince < time.Duration(r.group%massRepairSlotCount)*interval &&
-		!slices.ContainsFunc(voters, func(voter voterFacts) bool { return r.table.IsEvacuating(voter.Peer) })
+		!slices.ContainsFunc(voters, func(voter voterFacts) bool { return r.table.Peers.IsEvacuating(voter.Peer) })
 }

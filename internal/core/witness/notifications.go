@@ -40,7 +40,7 @@ type notifier struct {
 }
 
 func newNotifier(shared leaderContext, restarts restartTimes) *notifier {
-	n := &notifier{leaderContext: shared, restarts: restarts, epoch: shared.table.GetSettings().Epoch, restartedHolders: map[protocol.PeerID]bool{}}
+	n := &notifier{leaderContext: shared, restarts: restarts, epoch: shared.table.Orders.GetSettings().Epoch, restartedHolders: map[protocol.PeerID]bool{}}
 	n.nextOverdueScanAt = n.reactor.GetNow() + n.reactor.AddJitter(overdueScanInterval)
 	n.queue = n.reactor.NewCallQueue(maxNotificationCallCount, notificationRetryDelay)
 	n.reactor.RunAfter(notificationRetryDelay, n.inheritNotifications)
@@ -56,7 +56,7 @@ func (n *notifier) hasRestartedRecently(peer protocol.PeerID) bool {
 }
 
 func (n *notifier) notifyHolders() {
-	settings, now := n.table.GetSettings(), n.reactor.GetNow()
+	settings, now := n.table.Orders.GetSettings(), n.reactor.GetNow()
 	if settings.Epoch != n.epoch {
 		// Holders spread their copies over the new epoch, and notifications would turn that into one wave.
 		n.epoch, n.nextOverdueScanAt = settings.Epoch, now+min(settings.Epoch, n.epoch)

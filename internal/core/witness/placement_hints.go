@@ -20,15 +20,15 @@ type collector struct {
 
 func (p *placer) getHints() *protocol.PlacementHints {
 	table := p.table
-	fairLoad := p.leader.GetLedger().GetRecords().GetObjectCount() * table.GetArchive().GroupCount / max(1, table.GetEligibleCount())
+	fairLoad := p.leader.GetLedger().GetRecords().GetObjectCount() * table.GetArchive().GroupCount / max(1, table.Peers.GetEligibleCount())
 	// The margin keeps most batches of uneven objects below MaxBatchSize.
 	sizeLimit := int(protocol.MaxBatchSize * 3 / 4 / p.leader.GetLedger().GetRecords().GetMeanObjectSize())
 	hints := &protocol.PlacementHints{FairLoad: fairLoad, BatchLimit: max(1, min(fairLoad/minBatchesPerPeer, sizeLimit, protocol.MaxBatchCount))}
 	groupByteCount := int64(p.leader.GetLedger().GetRecords().GetObjectCount()) * p.leader.GetLedger().GetRecords().GetMeanObjectSize()
-	hints.FairByteCount = groupByteCount * int64(table.GetArchive().GroupCount) / int64(max(1, table.GetEligibleCount()))
-	hints.EligibleCount = table.GetEligibleCount()
+	hints.FairByteCount = groupByteCount * int64(table.GetArchive().GroupCount) / int64(max(1, table.Peers.GetEligibleCount()))
+	hints.EligibleCount = table.Peers.GetEligibleCount()
 	isWitness := p.leader.GetRoute().HasPeer(p.collector.peer)
-	if p.reactor.GetNow() < p.collector.expiresAt && p.collector.count < hints.BatchLimit && table.IsEligible(p.collector.peer) && !isWitness {
+	if p.reactor.GetNow() < p.collector.expiresAt && p.collector.count < hints.BatchLimit && table.Peers.IsEligible(p.collector.peer) && !isWitness {
 		hints.Collector, hints.CollectorRoom = p.collector.peer, hints.BatchLimit-p.collector.count
 	}
 	return hints
@@ -41,7 +41,7 @@ func (p *placer) recordBatch(receiver protocol.PeerID, count int) {
 		p.collector.count += count
 	case count <= hints.BatchLimit/2:
 		// The collector passes its first batch on after one epoch, so later batches would not join it.
-		lifetime := p.table.GetSettings().Epoch * 3 / 4
+		lifetime := p.table.Orders.GetSettings().Epoch * 3 / 4
 		p.collector = collector{peer: receiver, count: count, expiresAt: p.reactor.GetNow() + lifetime}
 	}
 }

@@ -70,11 +70,11 @@ func (r *reader) answerConfirmed(reply replyFunc, evaluate func() protocol.Messa
 }
 
 func (r *reader) getGroupStatus(caller protocol.Caller, query *protocol.GetGroupStatus) *protocol.GroupStatus {
-	status := r.leader.GetLedger().GetStatus(query, r.reactor.Clock.GetWallTime(), r.table.GetSettings().Epoch+protocol.GracePeriod)
+	status := r.leader.GetLedger().GetStatus(query, r.reactor.Clock.GetWallTime(), r.table.Orders.GetSettings().Epoch+protocol.GracePeriod)
 	status.Term = r.leader.GetTerm()
 	for index, load := range status.Holders {
-		if caller.Role == protocol.RoleAdministrator && r.table.IsAbsent(load.Holder) {
-			record, _ := r.table.GetPeer(load.Holder)
+		if caller.Role == protocol.RoleAdministrator && r.table.Peers.IsAbsent(load.Holder) {
+			record, _ := r.table.Peers.GetPeer(load.Holder)
 			status.Holders[index].Domain = record.Domain
 		}
 	}

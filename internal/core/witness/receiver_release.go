@@ -30,9 +30,9 @@ type receiverProbe struct {
 func (r *repairer) releaseReceiver() bool {
 	members := r.leader.GetRoute().Members
 	isUnhealthy := func(member protocol.Member) bool {
-		return !r.table.IsEligible(member.Peer) || !r.leader.IsResponsive(member)
+		return !r.table.Peers.IsEligible(member.Peer) || !r.leader.IsResponsive(member)
 	}
-	if len(members) <= protocol.MinVoterCount || r.table.GetEligibleCount() >= len(members)+minNonWitnessCount || slices.ContainsFunc(members, isUnhealthy) {
+	if len(members) <= protocol.MinVoterCount || r.table.Peers.GetEligibleCount() >= len(members)+minNonWitnessCount || slices.ContainsFunc(members, isUnhealthy) {
 		return false
 	}
 	if r.reactor.GetNow() >= r.receiverProbe.expiresAt {
@@ -53,13 +53,13 @@ func (r *repairer) startReceiverProbe() {
 		return
 	}
 	holders := slices.DeleteFunc(listHolders(r.leader.GetLedger()), func(load protocol.HolderLoad) bool {
-		return !r.table.IsEvacuating(load.Holder) || r.table.IsAbsent(load.Holder) || r.table.IsRetired(load.Holder)
+		return !r.table.Peers.IsEvacuating(load.Holder) || r.table.Peers.IsAbsent(load.Holder) || r.table.Peers.IsRetired(load.Holder)
 	})
 	if len(holders) == 0 {
 		return
 	}
 	route := r.leader.GetRoute()
-	candidates := r.drawNonWitnesses(minNonWitnessCount, r.table.IsEligible)
+	candidates := r.drawNonWitnesses(minNonWitnessCount, r.table.Peers.IsEligible)
 	for _, member := range route.Members {
 		if r.canLead(member) {
 			candidates = append(candidates, member.Peer)

@@ -63,17 +63,17 @@ func (r *repairer) planReplacement(voters voterSet, replaced voterFacts) recruit
 }
 
 func (r *repairer) getCandidateFacts(peer protocol.PeerID, replaced protocol.Member) candidateFacts {
-	record, _ := r.table.GetPeer(peer)
+	record, _ := r.table.Peers.GetPeer(peer)
 	return candidateFacts{
 		isDialable: !record.Reachability.IsOutboundOnly, supportedFormat: record.GetSupportedFormat(),
 		hasStalled: slices.Contains(r.recruiting.stalledPeers, peer), hasSlowUplink: record.HasSlowUplink(),
-		sharedDomainCount: r.countDomainMembers(record.Domain, replaced), replicaCount: r.table.GetReplicaCount(peer),
+		sharedDomainCount: r.countDomainMembers(record.Domain, replaced), replicaCount: r.table.Routes.GetReplicaCount(peer),
 	}
 }
 
 func (r *repairer) countDomainMembers(domain string, excluded protocol.Member) (count int) {
 	for _, member := range r.leader.GetRoute().Members {
-		if record, _ := r.table.GetPeer(member.Peer); member != excluded && record.Domain == domain {
+		if record, _ := r.table.Peers.GetPeer(member.Peer); member != excluded && record.Domain == domain {
 			count++
 		}
 	}
@@ -82,7 +82,7 @@ func (r *repairer) countDomainMembers(domain string, excluded protocol.Member) (
 
 // chooseCandidates returns the dialable non-witnesses to probe, the best first. Those that the limits of plan exclude still count as holders.
 func (r *repairer) chooseCandidates(plan recruitment) []protocol.PeerID {
-	isDialable := func(id protocol.PeerID) bool { return !r.table.IsOutboundOnly(id) }
+	isDialable := func(id protocol.PeerID) bool { return !r.table.Peers.IsOutboundOnly(id) }
 	return placement.ChoosePeers(r.reactor, r.table, r.leader.GetRoute(), probedCandidateCount, isDialable, func(record protocol.PeerRecord) int {
 		penalty, _ := rankCandidate(r.getCandidateFacts(record.ID, plan.replaced), plan.limits)
 		return penalty
@@ -91,7 +91,7 @@ func (r *repairer) chooseCandidates(plan recruitment) []protocol.PeerID {
 
 // drawNonWitnesses returns up to count random eligible peers outside the group that isAllowed accepts.
 func (r *repairer) drawNonWitnesses(count int, isAllowed func(protocol.PeerID) bool) []protocol.PeerID {
-	isIncluded := func(id protocol.PeerID) bool { return r.table.IsEligible(id) && isAllowed(id) }
+	isIncluded := func(id protocol.PeerID) bool { return r.table.Peers.IsEligible(id) && isAllowed(id) }
 	return placement.ChoosePeers(r.reactor, r.table, r.leader.GetRoute(), count, isIncluded, func(protocol.PeerRecord) int { return 0 })
 }
 
@@ -101,7 +101,7 @@ func (r *repairer) recruitWitness(plan recruitment) {
 	r.recruiting.hasUnreachableCandidate = false
 	candidates := r.chooseCandidates(plan)
 	// One of the non-witnesses may be outbound-only. Two of them may have no path to each other.
-	if len(candidates) > 0 && len(candidates) < plan.requiredCount && len(r.drawNonWitnesses(1, r.table.IsOutboundOnly)) > 0 {
+	if len(candidates) > 0 && len(candidates) < plan.requiredCount && len(r.drawNonWitnesses(1, r.table.Peers.IsOutboundOnly)) > 0 {
 		plan.requiredCount--
 	}
 	if len(candidates) < plan.requiredCount {
@@ -123,11 +123,11 @@ func (r *repairer) recruitWitness(plan recruitment) {
 				if penalty, isAllowed := r.rankAnswer(candidate, answer, plan); isAllowed && (best == 0 || penalty < bestPenalty) {
 					best, bestPenalty = candidate, penalty
 				}
-			} else if r.reactor.IsSuspect(candidate) && !r.table.IsAbsent(candidate) {
+			} else if r.reactor.IsSuspect(candidate) && !r.table.Peers.IsAbsent(candidate) {
 				r.recruiting.hasUnreachableCandidate = true
 			}
 			switch {
-			case answerCount >= plan.requiredCount && best != 0 && (pendingCount == 0 || !r.table.HasSlowUplink(best)):
+			case answerCount >= plan.requiredCount && best != 0 && (pendingCount == 0 || !r.table.Peers.HasSlowUplink(best)):
 				isDecided = true
 				r.addLearner(best, plan)
 			case pendingCount == 0:

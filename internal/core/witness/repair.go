@@ -98,7 +98,7 @@ func (r *repairer) listVoters() (voters voterSet) {
 			voters = append(voters, voterFacts{
 				Member: member, reason: reason, isLeader: member.Replica == r.leader.GetReplicaID(),
 				isResponsive: r.leader.IsResponsive(member) && reason != removalReasonRevoked,
-				isInDanger:   r.table.IsInDanger(member.Peer), hasSlowUplink: r.table.HasSlowUplink(member.Peer),
+				isInDanger:   r.table.Peers.IsInDanger(member.Peer), hasSlowUplink: r.table.Peers.HasSlowUplink(member.Peer),
 			})
 		}
 	}
@@ -106,17 +106,17 @@ func (r *repairer) listVoters() (voters voterSet) {
 }
 
 func (r *repairer) getRemovalReason(member protocol.Member) removalReason {
-	switch table, fault := r.table, r.table.GetFault(member.Peer); {
-	case table.IsRevoked(member.Peer):
+	switch table, fault := r.table, r.table.Peers.GetFault(member.Peer); {
+	case table.Orders.IsRevoked(member.Peer):
 		return removalReasonRevoked
 	case r.leader.IsGone(member):
 		return removalReasonGone
 	case r.leader.IsUnreachable(member):
 		return removalReasonUnreachable
-	case table.IsEvacuating(member.Peer):
+	case table.Peers.IsEvacuating(member.Peer):
 		return removalReasonEvacuating
 	// A witness whose disk takes no writes becomes unreachable by itself.
-	case table.IsOutboundOnly(member.Peer), fault == protocol.RefusalCannotDial, fault == protocol.RefusalDamagedDisk, r.isOutdated(member):
+	case table.Peers.IsOutboundOnly(member.Peer), fault == protocol.RefusalCannotDial, fault == protocol.RefusalDamagedDisk, r.isOutdated(member):
 		return removalReasonUnfit
 	case member.Replica == r.moved:
 		return removalReasonMoved

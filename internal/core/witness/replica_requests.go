@@ -10,7 +10,7 @@ import (
 // checkReplicaEligibility returns the reason why this peer cannot take a replica in a group from caller, or nil.
 // routePosition identifies the caller's configuration, which gossip may not yet have delivered.
 func (s *Service) checkReplicaEligibility(caller protocol.PeerID, group protocol.GroupID, routePosition protocol.Position) *protocol.Error {
-	known := s.table.GetRoute(group)
+	known := s.table.Routes.GetRoute(group)
 	isWitness := known.HasPeer(caller)
 	switch {
 	case int(group) >= s.table.GetArchive().GroupCount:
@@ -18,7 +18,7 @@ func (s *Service) checkReplicaEligibility(caller protocol.PeerID, group protocol
 	case !isWitness && routePosition <= known.Position:
 		// This also keeps the bootstrap member of an abandoned recovery from forming a second group in one generation.
 		return protocol.NewError(protocol.CodeDenied, "peer %s is not a known witness of group %d", caller, group)
-	case s.host.IsStopping() || s.table.IsEvacuating(s.reactor.Self) || s.table.GetFault(s.reactor.Self) != protocol.RefusalNone || s.host.IsLogStalled():
+	case s.host.IsStopping() || s.table.Peers.IsEvacuating(s.reactor.Self) || s.table.Peers.GetFault(s.reactor.Self) != protocol.RefusalNone || s.host.IsLogStalled():
 		return protocol.NewError(protocol.CodeIneligible, "peer %s is not taking replicas", s.reactor.Self)
 	case s.host.GetReplica(group) != nil:
 		return protocol.NewError(protocol.CodeIneligible, "peer %s already has a replica of group %d", s.reactor.Self, group)
@@ -28,7 +28,7 @@ func (s *Service) checkReplicaEligibility(caller protocol.PeerID, group protocol
 }
 
 func (s *Service) handleProbeMembership(request reactor.Request, probe *protocol.ProbeMembership) {
-	replicas := &protocol.ReplicaCount{Count: s.host.GetStatus().ReplicaCount, SupportedFormat: s.table.GetSupportedFormat(s.reactor.Self)}
+	replicas := &protocol.ReplicaCount{Count: s.host.GetStatus().ReplicaCount, SupportedFormat: s.table.Peers.GetSupportedFormat(s.reactor.Self)}
 	request.Reply(selectReply(replicas, s.checkReplicaEligibility(request.Caller.ID, probe.Group, probe.RoutePosition)))
 }
 

@@ -14,7 +14,7 @@ type replyFunc func(protocol.Message)
 func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.GroupRequest) {
 	replica := s.host.GetReplica(message.Group)
 	reply := func(body protocol.Message) {
-		response := &protocol.GroupResponse{Route: s.table.GetRoute(message.Group), Body: protocol.Operation{Message: body}}
+		response := &protocol.GroupResponse{Route: s.table.Routes.GetRoute(message.Group), Body: protocol.Operation{Message: body}}
 		if replica != nil {
 			response.Leader, response.Applied = replica.GetLeaderPeer(), getLedger(replica).GetApplied()
 		}
@@ -26,14 +26,14 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 		return
 	}
 	if isForwarded {
-		isForRevokedPeer := s.table.MayProxyRevoked(caller.ID, message.Origin, message.Body.Message)
+		isForRevokedPeer := s.table.Orders.MayProxyRevoked(caller.ID, message.Origin, message.Body.Message)
 		if isForwarded = getLedger(replica).GetRoute().HasPeer(caller.ID); !isForwarded && !isForRevokedPeer || caller.Role != protocol.RolePeer {
 			reply(protocol.NewError(protocol.CodeNotWitness, "%s may not forward requests of group %d", caller.ID, message.Group))
 			return
 		}
 		caller = message.Origin
 	}
-	if denial := s.table.AuthorizeGroupRequest(caller, message.Body.Message); denial != nil {
+	if denial := s.table.Orders.AuthorizeGroupRequest(caller, message.Body.Message); denial != nil {
 		reply(denial)
 		return
 	}

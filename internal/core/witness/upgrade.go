@@ -26,12 +26,12 @@ type formatRaiser struct {
 
 // getRequiredFormat returns the version that a member must support. The group's own exceeds the target while the order has not arrived.
 func (c leaderContext) getRequiredFormat() protocol.FormatVersion {
-	return max(c.table.GetTargetFormat(), c.leader.GetLedger().GetFormat())
+	return max(c.table.Orders.GetTargetFormat(), c.leader.GetLedger().GetFormat())
 }
 
 // isOutdated reports whether the directory shows that a member does not support getRequiredFormat.
 func (c leaderContext) isOutdated(member protocol.Member) bool {
-	record, isKnown := c.table.GetPeer(member.Peer)
+	record, isKnown := c.table.Peers.GetPeer(member.Peer)
 	return isKnown && !record.IsExpired() && record.GetSupportedFormat() < c.getRequiredFormat()
 }
 
@@ -44,7 +44,7 @@ func (c leaderContext) checkReceiverFormat(request *protocol.PrepareHandoff) *pr
 }
 
 func (f *formatRaiser) raiseFormat() {
-	state, route, target := f.leader.GetLedger(), f.leader.GetRoute(), f.table.GetTargetFormat()
+	state, route, target := f.leader.GetLedger(), f.leader.GetRoute(), f.table.Orders.GetTargetFormat()
 	if f.reactor.GetNow() < f.nextAttemptTime {
 		return
 	}

@@ -60,7 +60,7 @@ func NewHost(config HostConfig) *Host {
 		newTimer = newKernelTimer
 	}
 	h.Loop = newLoop(config.Identity.ID, h.Endpoint, logger, newTimer)
-	h.wasRevoked = config.Table.IsRevoked(config.Identity.ID)
+	h.wasRevoked = config.Table.Orders.IsRevoked(config.Identity.ID)
 	config.Table.Observe(h.handleChange)
 	return h
 }
@@ -96,7 +96,7 @@ func (h *Host) getRecord(peer protocol.PeerID) protocol.PeerRecord {
 		return record
 	}
 	h.Run(func() {
-		record, _ = h.table.GetPeer(peer)
+		record, _ = h.table.Peers.GetPeer(peer)
 		if address := h.addressOverrides[peer]; address != "" && address != record.Address {
 			record = protocol.PeerRecord{ID: peer, Address: address}
 		}
@@ -117,7 +117,7 @@ func (h *Host) updateCache(update func()) {
 }
 
 func (h *Host) isRevoked(remote protocol.Caller) (isRevoked bool) {
-	h.Run(func() { isRevoked = h.table.IsCallerRevoked(remote) })
+	h.Run(func() { isRevoked = h.table.Orders.IsCallerRevoked(remote) })
 	return isRevoked
 }
 
@@ -126,7 +126,7 @@ func (h *Host) deliverEnvelopes(remote transport.Remote, envelopes []protocol.En
 		h.remoteAddress = remote.Address
 		for _, envelope := range envelopes {
 			// A connection may have read the envelope before its revocation closed it.
-			if h.table.IsCallerRevoked(remote.Caller) {
+			if h.table.Orders.IsCallerRevoked(remote.Caller) {
 				remote.Standing = protocol.StandingRevoked
 			}
 			h.Reactor.Deliver(remote.Caller, envelope, sendReply)
@@ -152,8 +152,8 @@ func (h *Host) handleChange(change directory.Change) {
 		h.isRevocationCheckPending = true
 		h.Reactor.Defer(func() {
 			h.isRevocationCheckPending = false
-			h.Endpoint.CloseRevoked(h.table.IsCallerRevoked)
-			isRevoked := h.table.IsRevoked(h.Reactor.Self)
+			h.Endpoint.CloseRevoked(h.table.Orders.IsCallerRevoked)
+			isRevoked := h.table.Orders.IsRevoked(h.Reactor.Self)
 			if h.wasRevoked && !isRevoked {
 				// A peer of an earlier release keeps restricting a connection after the revocation has become void.
 				h.Endpoint.DrainConnections()

@@ -70,15 +70,15 @@ func openCache(cacheDirectory, fingerprint string, table *directory.Table, isAdm
 func (c *cache) loadContacts(self protocol.PeerID) []protocol.PeerRecord {
 	learned, whole := directory.NewTable(c.table.GetArchive()), directory.NewTable(c.table.GetArchive())
 	mergeFile(learned, c.contactsPath)
-	for index := range learned.GetUnexpiredCount() {
-		c.contacts = append(c.contacts, learned.GetPeerAt(index))
+	for index := range learned.Peers.GetUnexpiredCount() {
+		c.contacts = append(c.contacts, learned.Peers.GetPeerAt(index))
 	}
 	if c.isAdministrator {
 		whole = c.table
 		mergeFile(whole, c.path)
 	}
 	hasReleasedFile := mergeFile(whole, c.releasedPath)
-	c.contacts = whole.AppendContacts(c.contacts, whole.SamplePeers(self)...)
+	c.contacts = whole.Peers.AppendContacts(c.contacts, whole.SamplePeers(self)...)
 	if hasReleasedFile {
 		c.writeFile(c.encodeFile())
 		_ = fsutil.WriteFileErasingPrevious(c.releasedPath, nil, 0o600)
@@ -105,7 +105,7 @@ func (c *cache) encodeFile() []byte {
 		return c.table.Encode()
 	}
 	stored := directory.NewTable(c.table.GetArchive())
-	stored.MergeContacts(c.contacts)
+	stored.Peers.MergeContacts(c.contacts)
 	return stored.Encode()
 }
 

@@ -66,7 +66,7 @@ func (s *Session) OpenStream(ctx context.Context, peer protocol.PeerID) (*transp
 // ensurePeerIsKnown runs done at once, unless an administrator must first pull the directory for the peer's address.
 // Other clients get each address with the reply that names the peer.
 func (s *Session) ensurePeerIsKnown(peer protocol.PeerID, done func()) {
-	if _, isKnown := s.table.GetPeer(peer); isKnown || s.self.Role != protocol.RoleAdministrator {
+	if _, isKnown := s.table.Peers.GetPeer(peer); isKnown || s.self.Role != protocol.RoleAdministrator {
 		done()
 	} else {
 		s.router.RefreshSoon(func(error) { done() })

@@ -131,7 +131,7 @@ func (s *Session) VerifyGroupCount(ctx context.Context) error {
 }
 
 func (s *Session) listConnectedPeers(table *directory.Table) (peers []protocol.PeerID) {
-	for id := range table.IterateRing(s.self.ID) {
+	for id := range table.Peers.IterateRing(s.self.ID) {
 		if len(peers) < directory.SampleSize && s.host.Reactor.IsConnected(id) {
 			peers = append(peers, id)
 		}

@@ -13,7 +13,7 @@ func TestStreamsFollowEachChangeOfAddress(t *testing.T) {
 	contact, holder := archive.startPeer(1), archive.startPeer(2)
 	s := testassert.RequireValue(archive.openSession(contact.record))
 	contact.Close()
-	mergeRecord := func() { s.AccessTable(func(table *directory.Table) { table.MergePeer(holder.record) }) }
+	mergeRecord := func() { s.AccessTable(func(table *directory.Table) { table.Peers.MergePeer(holder.record) }) }
 	overrideAddress := func() { s.host.Run(func() { s.host.OverrideAddress(holder.record.ID, holder.record.Address) }) }
 	for index, announceAddress := range []func(){mergeRecord, mergeRecord, overrideAddress} {
 		holder.record.Revision = 1<<60 + uint64(index)

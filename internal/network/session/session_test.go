@@ -78,7 +78,7 @@ func (a *testArchive) startPeer(id protocol.PeerID) *testPeer {
 	a.peers = append(a.peers, peer)
 	a.updateTables(func(table *directory.Table) {
 		for _, other := range a.peers {
-			table.MergePeer(other.record)
+			table.Peers.MergePeer(other.record)
 		}
 	})
 	return peer
@@ -92,7 +92,7 @@ func (a *testArchive) updateTables(update func(*directory.Table)) {
 
 func (a *testArchive) assignGroup(peer protocol.PeerID) {
 	route := protocol.Route{Position: protocol.Position(peer), Members: []protocol.Member{{Peer: peer, Replica: 1}}}
-	a.updateTables(func(table *directory.Table) { table.MergeRoute(route) })
+	a.updateTables(func(table *directory.Table) { table.Routes.MergeRoute(route) })
 }
 
 func (a *testArchive) openSession(contacts ...protocol.PeerRecord) (*Session, error) {
@@ -188,7 +188,7 @@ func TestCallsEndWithContextOrSession(t *testing.T) {
 	archive := newTestArchive(t)
 	s := testassert.RequireValue(archive.openSession(archive.startPeer(1).record))
 	unresponsive := createUnresponsiveContact(t, 2)
-	s.AccessTable(func(table *directory.Table) { table.MergePeer(unresponsive) })
+	s.AccessTable(func(table *directory.Table) { table.Peers.MergePeer(unresponsive) })
 	callGroup := func(ctx context.Context) error {
 		_, err := CallGroup[*protocol.Done](ctx, s, 0, &protocol.Ping{})
 		return err
@@ -241,7 +241,7 @@ func TestRefreshDoesNotStayWithARevokedPeer(t *testing.T) {
 	isKnown := false
 	for attempt := 0; attempt < 100 && !isKnown; attempt++ {
 		testassert.RequireCode(t, opened.Refresh(t.Context()), protocol.CodeOK)
-		opened.AccessTable(func(table *directory.Table) { isKnown = table.IsRevoked(revoked.record.ID) })
+		opened.AccessTable(func(table *directory.Table) { isKnown = table.Orders.IsRevoked(revoked.record.ID) })
 	}
 	if !isKnown {
 		t.Fatal("100 refreshes did not find the revocation")
@@ -256,15 +256,15 @@ func TestAdministratorExpiresTheAddressesOfAbsentPeers(t *testing.T) {
 	peer := archive.startPeer(1)
 	archive.updateTables(func(table *directory.Table) {
 		for index := range protocol.PeerID(absentCount) {
-			table.MergePeer(protocol.PeerRecord{ID: 1000 + index, Address: peer.record.Address, AbsentSince: 1})
+			table.Peers.MergePeer(protocol.PeerRecord{ID: 1000 + index, Address: peer.record.Address, AbsentSince: 1})
 		}
 	})
 	opened := testassert.RequireValue(archive.openSession(peer.record))
 	defer opened.Close()
 	testassert.RequireNoError(t, opened.Refresh(t.Context()))
 	opened.AccessTable(func(table *directory.Table) {
-		if table.GetIDCount() != absentCount+1 || table.GetUnexpiredCount() > absentCount/10 {
-			t.Errorf("the table has %d IDs and %d addresses, expected %d and at most %d", table.GetIDCount(), table.GetUnexpiredCount(), absentCount+1, absentCount/10)
+		if table.Peers.GetIDCount() != absentCount+1 || table.Peers.GetUnexpiredCount() > absentCount/10 {
+			t.Errorf("the table has %d IDs and %d addresses, expected %d and at most %d", table.Peers.GetIDCount(), table.Peers.GetUnexpiredCount(), absentCount+1, absentCount/10)
 		}
 	})
 }

@@ -116,17 +116,17 @@ func readTable[Value any](a *Admin, read func(*directory.Table) Value) (value Va
 }
 
 func (a *Admin) getRoute(group protocol.GroupID) protocol.Route {
-	return readTable(a, func(table *directory.Table) protocol.Route { return table.GetRoute(group) })
+	return readTable(a, func(table *directory.Table) protocol.Route { return table.Routes.GetRoute(group) })
 }
 
 // getPeerRecord returns zero for an unknown peer.
 func (a *Admin) getPeerRecord(id protocol.PeerID) protocol.PeerRecord {
 	return readTable(a, func(table *directory.Table) protocol.PeerRecord {
-		record, _ := table.GetPeer(id)
+		record, _ := table.Peers.GetPeer(id)
 		return record
 	})
 }
 
 func (a *Admin) isRetiredPeer(id protocol.PeerID) bool {
-	return readTable(a, func(table *directory.Table) bool { return table.IsRetired(id) })
+	return readTable(a, func(table *directory.Table) bool { return table.Peers.IsRetired(id) })
 }

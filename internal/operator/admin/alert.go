@@ -65,7 +65,7 @@ func (a *Admin) ClearAlert(ctx context.Context, scope AlertScope) (AlertResult, 
 	peers = slices.Concat(scope.Peers, a.listPeersInScope(scope).active)
 	// This order comes first, because a repeated command finds the moved peers only while the domain has its alerts.
 	movedOrder := readTable(a, func(table *directory.Table) protocol.Order {
-		return table.CreateMovedPeersClearOrder(scope.Domain, peers)
+		return table.Orders.CreateMovedPeersClearOrder(scope.Domain, peers)
 	})
 	var result AlertResult
 	if len(a.listPeersInScope(AlertScope{Peers: movedOrder.Peers}).active) > 0 {
@@ -133,9 +133,9 @@ func (a *Admin) listPeersInScope(scope AlertScope) (peers scopePeers) {
 	}
 	a.session.AccessTable(func(table *directory.Table) {
 		for _, id := range sortIDs(ids) {
-			switch record, isKnown := table.GetPeer(id); {
+			switch record, isKnown := table.Peers.GetPeer(id); {
 			case !isKnown || record.State == protocol.PeerLeft:
-			case table.IsRevoked(id):
+			case table.Orders.IsRevoked(id):
 				peers.revoked = append(peers.revoked, id)
 			default:
 				peers.active = append(peers.active, id)

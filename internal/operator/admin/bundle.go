@@ -112,7 +112,7 @@ func parseBundle(reader io.Reader) (*Bundle, error) {
 	if err := table.MergeEncoded(contents.Table); err != nil {
 		return nil, err
 	}
-	return &Bundle{contents: contents, table: table}, table.GetTargetFormat().CheckSupport()
+	return &Bundle{contents: contents, table: table}, table.Orders.GetTargetFormat().CheckSupport()
 }
 
 func (c *bundleContents) getMembership(index int) profile.Membership {
@@ -122,7 +122,7 @@ func (c *bundleContents) getMembership(index int) profile.Membership {
 }
 
 func (b *Bundle) getRecord(index int) protocol.PeerRecord {
-	record, _ := b.table.GetPeer(b.contents.BootstrapMembers[index].ID)
+	record, _ := b.table.Peers.GetPeer(b.contents.BootstrapMembers[index].ID)
 	return record
 }
 
@@ -234,7 +234,7 @@ func (b *Bundle) createDataDirectories(ctx context.Context, layout Layout, index
 			Invitation:     datadir.Invitation{Domain: record.Domain, Membership: memberships[index]},
 			Table:          b.contents.Table,
 			Config:         datadir.NewBootstrapConfig(record.Address),
-			WitnessRecords: witness.EncodeBootstrapRecords(record.ID, routesByMember[record.ID], b.table.GetTargetFormat()),
+			WitnessRecords: witness.EncodeBootstrapRecords(record.ID, routesByMember[record.ID], b.table.Orders.GetTargetFormat()),
 			Sibling:        sibling,
 		})
 	}
@@ -251,7 +251,7 @@ func (b *Bundle) createDataDirectories(ctx context.Context, layout Layout, index
 func (b *Bundle) indexRoutesByMember() map[protocol.PeerID][]protocol.Route {
 	routes := map[protocol.PeerID][]protocol.Route{}
 	for group := range protocol.GroupID(b.contents.Archive.GroupCount) {
-		route := b.table.GetRoute(group)
+		route := b.table.Routes.GetRoute(group)
 		for _, member := range route.Members {
 			routes[member.Peer] = append(routes[member.Peer], route)
 		}

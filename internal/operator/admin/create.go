@@ -151,11 +151,11 @@ func (i *Issuer) createBundle(ctx context.Context, bootstrapMembers []roster.Boo
 		return nil, err
 	}
 	for _, record := range records {
-		table.MergePeer(record)
+		table.Peers.MergePeer(record)
 	}
 	random := mathrand.New(mathrand.NewPCG(mathrand.Uint64(), mathrand.Uint64()))
 	for _, route := range witness.PlanBootstrapRoutes(records, contents.Archive.GroupCount, contents.Archive.WitnessCount, random) {
-		table.MergeRoute(route)
+		table.Routes.MergeRoute(route)
 	}
 	for _, index := range random.Perm(len(records))[:min(len(records), contactCount)] {
 		contents.Contacts = append(contents.Contacts, profile.Contact{ID: records[index].ID, Address: records[index].Address})

@@ -31,7 +31,7 @@ func (a *Admin) ListCredentials() ([]CredentialStatus, error) {
 	return readTable(a, func(table *directory.Table) (statuses []CredentialStatus) {
 		for _, credential := range mergeCredentials(append(local, published...)) {
 			role, _ := protocol.ParseRole(credential.Role) // Only the administrator's role makes a difference.
-			statuses = append(statuses, CredentialStatus{credential, table.IsCredentialRevoked(protocol.Caller{ID: credential.ID, Role: role})})
+			statuses = append(statuses, CredentialStatus{credential, table.Orders.IsCredentialRevoked(protocol.Caller{ID: credential.ID, Role: role})})
 		}
 		return statuses
 	}), nil
@@ -73,7 +73,9 @@ func (a *Admin) readCredentials() (local, published []Credential, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, order := range readTable(a, func(table *directory.Table) []protocol.Order { return table.ListOrders(protocol.OrderCredentials) }) {
+	for _, order := range readTable(a, func(table *directory.Table) []protocol.Order {
+		return table.Orders.ListOrders(protocol.OrderCredentials)
+	}) {
 		var batch []Credential
 		if plaintext, err := sealer.Open(nil, nil, order.SealedCredentials, nil); err == nil && json.Unmarshal(plaintext, &batch) == nil {
 			published = append(published, batch...)

@@ -84,7 +84,7 @@ func (a *Admin) selectUnretiredPeers(ctx context.Context, revocations []Revocati
 		revocation := &revocations[index]
 		if readTable(a, func(table *directory.Table) bool {
 			// An ID without a known role may be that of an administrator.
-			return table.IsRetired(revocation.ID) && (revocation.Role != "" || table.IsRevokedInEveryRole(revocation.ID))
+			return table.Peers.IsRetired(revocation.ID) && (revocation.Role != "" || table.Orders.IsRevokedInEveryRole(revocation.ID))
 		}) {
 			continue
 		}

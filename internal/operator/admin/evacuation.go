@@ -105,7 +105,7 @@ func (p *evacuationPoller) trackAlerts() error {
 			if _, isTracked := p.clearCounts[id]; !isTracked {
 				p.clearCounts[id] = table.CountAlertClears(id)
 			}
-			if !table.IsAlerted(id) {
+			if !table.Peers.IsAlerted(id) {
 				return fmt.Errorf("the alert on peer %s was cleared or never raised, so its disk is not safe: repeat the command", id)
 			}
 			if count := table.CountAlertClears(id); count != p.clearCounts[id] {
@@ -185,7 +185,7 @@ func (p *evacuationPoller) addRemainingPeer(progress *Evacuation, id protocol.Pe
 	progress.UnreachablePeerCount++
 	progress.CopyCount += int(p.sweep.loads[id].getCopyCount())
 	p.admin.session.AccessTable(func(table *directory.Table) {
-		if progress.ReplicaCount += table.GetReplicaCount(id); table.IsRevoked(id) {
+		if progress.ReplicaCount += table.Routes.GetReplicaCount(id); table.Orders.IsRevoked(id) {
 			progress.RevokedPeers = append(progress.RevokedPeers, id)
 		}
 	})

@@ -46,7 +46,7 @@ func (a *Admin) signOrder(order protocol.Order) (protocol.SignedOrder, error) {
 
 func (a *Admin) getNextOrderSerial() uint64 {
 	return readTable(a, func(table *directory.Table) uint64 {
-		return table.GetNextOrderSerial(protocol.NewTimestamp(time.Now()))
+		return table.Orders.GetNextOrderSerial(protocol.NewTimestamp(time.Now()))
 	})
 }
 

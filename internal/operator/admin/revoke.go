@@ -117,7 +117,7 @@ func (a *Admin) describeRevocations(ids []protocol.PeerID) ([]Revocation, error)
 	return readTable(a, func(table *directory.Table) (revocations []Revocation) {
 		for _, id := range ids {
 			revocation := Revocation{ID: id, Role: issued[id].Role, Name: issued[id].Name}
-			if _, revocation.IsPeer = table.GetPeer(id); revocation.IsPeer {
+			if _, revocation.IsPeer = table.Peers.GetPeer(id); revocation.IsPeer {
 				revocation.Role = cmp.Or(revocation.Role, protocol.RolePeer.String())
 			}
 			revocations = append(revocations, revocation)

@@ -74,7 +74,7 @@ func (a *Admin) ListAbsentPeers(ctx context.Context, duration time.Duration) ([]
 		return nil, err
 	}
 	ids := sortIDs(readTable(a, func(table *directory.Table) []protocol.PeerID {
-		return table.ListAbsentPeers(protocol.NewTimestamp(now.Add(-duration)))
+		return table.Peers.ListAbsentPeers(protocol.NewTimestamp(now.Add(-duration)))
 	}))
 	statuses, err := a.collectPeerStatuses(ctx, ids)
 	return slices.DeleteFunc(ids, func(id protocol.PeerID) bool { return statuses[id] != nil }), err

@@ -34,7 +34,7 @@ func (a *Admin) revokeAdministrators(ctx context.Context, issuer *Issuer, ids []
 			"repeat the command when the others answer, or pass --force to void such orders", err)
 	}
 	// The upheld orders precede the IDs if one order cannot hold both.
-	upheld := readTable(a, func(table *directory.Table) []byte { return table.ListUpheldOrders(ids) })
+	upheld := readTable(a, func(table *directory.Table) []byte { return table.Orders.ListUpheldOrders(ids) })
 	for len(ids) > 0 {
 		order := protocol.Order{Kind: protocol.OrderRevoke, UpheldOrders: upheld[:min(len(upheld), maxUpheldOrderCount*directory.OrderHashSize)]}
 		if upheld = upheld[len(order.UpheldOrders):]; len(upheld) == 0 {

@@ -32,7 +32,7 @@ func (a *Admin) SalvagePeer(ctx context.Context, source, receiver protocol.PeerI
 	if err := a.checkAdministrator(); err != nil {
 		return result, err
 	}
-	if !readTable(a, func(table *directory.Table) bool { return table.IsRevoked(source) }) {
+	if !readTable(a, func(table *directory.Table) bool { return table.Orders.IsRevoked(source) }) {
 		return result, protocol.NewError(protocol.CodeInvalid, "%s is not revoked, expected the ID of a revoked peer", source)
 	}
 	mayReplaceReceiver := receiver == 0
@@ -55,7 +55,7 @@ func (a *Admin) SalvagePeer(ctx context.Context, source, receiver protocol.PeerI
 // endSalvages withdraws the access of each of sources that has a salvage. Its command fails if it is still running.
 func (a *Admin) endSalvages(ctx context.Context, sources []protocol.PeerID) error {
 	for _, source := range sources {
-		if readTable(a, func(table *directory.Table) bool { return table.GetSalvage(source).Receiver != 0 }) {
+		if readTable(a, func(table *directory.Table) bool { return table.Orders.GetSalvage(source).Receiver != 0 }) {
 			if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{source, 0}}); err != nil {
 				return err
 			}
@@ -80,14 +80,14 @@ func (a *Admin) countRemainingRecords(ctx context.Context, result *SalvageResult
 }
 
 func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayReplaceReceiver bool) error {
-	serial := readTable(a, func(table *directory.Table) uint64 { return table.GetSalvage(result.ID).Serial })
+	serial := readTable(a, func(table *directory.Table) uint64 { return table.Orders.GetSalvage(result.ID).Serial })
 	progressTime, receiverFault := time.Now(), ""
 	var formerReceivers []protocol.PeerID
 	obstacle, isAdopted := "", map[protocol.CopyRef]bool{}
 	var lastSentCount uint64
 	// applyNewestOrder also adopts the order of another command.
 	applyNewestOrder := func() error {
-		order := readTable(a, func(table *directory.Table) directory.Salvage { return table.GetSalvage(result.ID) })
+		order := readTable(a, func(table *directory.Table) directory.Salvage { return table.Orders.GetSalvage(result.ID) })
 		if order.Receiver == 0 {
 			return fmt.Errorf("another command, such as 'custody revoke --force', has ended the salvage of peer %s: repeat this one to resume it", result.ID)
 		}
@@ -189,7 +189,7 @@ func (a *Admin) offerUnrecordedCopies(ctx context.Context, holder protocol.PeerI
 	}
 	for group, offered := range byGroup {
 		generation := readTable(a, func(table *directory.Table) protocol.Generation {
-			return table.GetRoute(group).Position.GetGeneration()
+			return table.Routes.GetRoute(group).Position.GetGeneration()
 		})
 		// Nobody has read these bytes. The handoff that follows verifies them.
 		outcome, err := callGroup[*protocol.Outcome](ctx, a, group, &protocol.Adopt{Holder: holder, Labels: offered, Generation: generation, LacksBytes: true})

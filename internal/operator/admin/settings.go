@@ -83,7 +83,7 @@ func validateEpoch(epoch time.Duration) error {
 
 // GetSettings returns the settings in the local directory.
 func (a *Admin) GetSettings() Settings {
-	current := readTable(a, (*directory.Table).GetSettings)
+	current := readTable(a, func(table *directory.Table) directory.Settings { return table.Orders.GetSettings() })
 	if current.RotationPaused {
 		return Settings{profile.Duration(current.Epoch), RotationPaused}
 	}

@@ -78,7 +78,7 @@ func (a *Admin) publishSettingsOrder(ctx context.Context, order protocol.Order) 
 	if err != nil {
 		return err
 	}
-	serial := max(a.getNextOrderSerial(), readTable(a, func(table *directory.Table) uint64 { return table.GetNextOrderSerial(0) })+confirmedSerialStep)
+	serial := max(a.getNextOrderSerial(), readTable(a, func(table *directory.Table) uint64 { return table.Orders.GetNextOrderSerial(0) })+confirmedSerialStep)
 	if signed, err = publish(protocol.Order{Kind: protocol.OrderSettings, KeptSettings: allSettings}, serial); err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func (a *Admin) publishSettingsOrder(ctx context.Context, order protocol.Order) 
 
 // getLastSettingsSerial ignores the orders that only reserve a serial.
 func (a *Admin) getLastSettingsSerial() (serial uint64) {
-	for _, order := range readTable(a, func(table *directory.Table) []protocol.Order { return table.ListOrders(protocol.OrderSettings) }) {
+	for _, order := range readTable(a, func(table *directory.Table) []protocol.Order { return table.Orders.ListOrders(protocol.OrderSettings) }) {
 		if order.KeptSettings != allSettings {
 			serial = max(serial, order.Serial)
 		}

@@ -75,7 +75,7 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 		Status: groups.totals, Groups: groups.groups, Peers: peers, Transfers: groups.transfers, MarkerEpochs: markerEpochs,
 		witnessCount: a.GetArchive().WitnessCount, profileCertificate: a.session.DescribeCertificate(),
 		isRevoked: func(id protocol.PeerID) bool {
-			return readTable(a, func(table *directory.Table) bool { return table.IsRevoked(id) })
+			return readTable(a, func(table *directory.Table) bool { return table.Orders.IsRevoked(id) })
 		},
 	}
 	survey.Status.Settings, survey.Status.Time = a.GetSettings(), time.Now().UTC()
@@ -92,7 +92,7 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 // IsReportCurrent reports whether the local directory shows no return to service since a peer's report.
 func (a *Admin) IsReportCurrent(basis ReportBasis) bool {
 	return readTable(a, func(table *directory.Table) bool {
-		record, _ := table.GetPeer(basis.peer)
+		record, _ := table.Peers.GetPeer(basis.peer)
 		return record.Revision <= basis.revision && table.CountAlertClears(basis.peer) == basis.alertClearCount
 	})
 }
@@ -138,9 +138,9 @@ func (a *Admin) addNamesOfPeersInDanger(survey *Survey) {
 // It sets only ID, Address, Domain, State, AbsentSince, IsDialable, IsAlerted, ReplicaCount, SoftwareVersion and FormatVersion.
 func (a *Admin) ListKnownPeers() []Peer {
 	return readTable(a, func(table *directory.Table) []Peer {
-		peers := make([]Peer, table.GetUnexpiredCount())
+		peers := make([]Peer, table.Peers.GetUnexpiredCount())
 		for index := range peers {
-			peers[index] = describePeer(table, table.GetPeerAt(index))
+			peers[index] = describePeer(table, table.Peers.GetPeerAt(index))
 		}
 		return peers
 	})
@@ -149,8 +149,8 @@ func (a *Admin) ListKnownPeers() []Peer {
 // listExpiredPeers returns the sorted IDs of the peers that ListKnownPeers omits and that are not retired.
 func (a *Admin) listExpiredPeers() []protocol.PeerID {
 	return readTable(a, func(table *directory.Table) (ids []protocol.PeerID) {
-		for record := range table.IterateAllRecords {
-			if record.IsExpired() && record.State != protocol.PeerLeft && !table.IsRevoked(record.ID) {
+		for record := range table.Peers.IterateAllRecords {
+			if record.IsExpired() && record.State != protocol.PeerLeft && !table.Orders.IsRevoked(record.ID) {
 				ids = append(ids, record.ID)
 			}
 		}
@@ -172,9 +172,9 @@ func (a *Admin) listUnretiredPeers() []protocol.PeerID {
 // addExpiredHolders adds the expired peers that hold objects to a survey, and counts the other expired ones.
 func (a *Admin) addExpiredHolders(survey *Survey, loads map[protocol.PeerID]holderLoad) {
 	survey.Status.ExpiredPeerCount = readTable(a, func(table *directory.Table) int {
-		count := table.GetIDCount() - table.GetUnexpiredCount()
+		count := table.Peers.GetIDCount() - table.Peers.GetUnexpiredCount()
 		for id := range loads {
-			if record, _ := table.GetPeer(id); record.IsExpired() {
+			if record, _ := table.Peers.GetPeer(id); record.IsExpired() {
 				peer := describePeer(table, record)
 				peer.Reason = protocol.RefusalReason(peer.State)
 				survey.Peers = append(survey.Peers, peer)
@@ -189,18 +189,18 @@ func (a *Admin) addExpiredHolders(survey *Survey, loads map[protocol.PeerID]hold
 
 func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
 	peer := Peer{
-		ID: record.ID, Address: record.Address, Domain: record.Domain, State: StateActive, IsAlerted: table.IsAlerted(record.ID),
-		ReplicaCount: table.GetReplicaCount(record.ID), IsDialable: !record.Reachability.IsOutboundOnly,
+		ID: record.ID, Address: record.Address, Domain: record.Domain, State: StateActive, IsAlerted: table.Peers.IsAlerted(record.ID),
+		ReplicaCount: table.Routes.GetReplicaCount(record.ID), IsDialable: !record.Reachability.IsOutboundOnly,
 		SoftwareVersion: record.GetRelease(), FormatVersion: record.GetSupportedFormat(),
 	}
 	switch {
-	case table.IsRevoked(record.ID):
+	case table.Orders.IsRevoked(record.ID):
 		peer.State = StateRevoked
 	case record.State == protocol.PeerLeft:
 		peer.State = StateLeft
-	case record.State == protocol.PeerLeaving || table.IsDraining(record.ID):
+	case record.State == protocol.PeerLeaving || table.Orders.IsDraining(record.ID):
 		peer.State = StateLeaving
-	case table.IsEvacuating(record.ID):
+	case table.Peers.IsEvacuating(record.ID):
 		peer.State = StateDanger
 	case record.AbsentSince != 0:
 		peer.State = StateAbsent

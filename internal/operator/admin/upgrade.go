@@ -102,7 +102,7 @@ func (a *Admin) PublishUpgrade(ctx context.Context, upgrade *Upgrade) error {
 	}
 	// Peers of the base format ignore the target. Without this order they would keep choosing each other, and a group that one leads would never rise.
 	drained := readTable(a, func(table *directory.Table) (ids []protocol.PeerID) {
-		for _, order := range table.ListOrders(protocol.OrderDrain) {
+		for _, order := range table.Orders.ListOrders(protocol.OrderDrain) {
 			ids = append(ids, order.Peers...)
 		}
 		return sortIDs(ids)

@@ -145,11 +145,11 @@ func (m *Monitor) choosePeers(count int, isAllowed func(protocol.PeerRecord) boo
 	m.Host.Run(func() {
 		r := m.Host.Reactor
 		for id := range membership.DrawPeers(r.Random, m.Table) {
-			switch record, _ := m.Table.GetPeer(id); {
+			switch record, _ := m.Table.Peers.GetPeer(id); {
 			case len(preferred) == count:
 				return
-			case record.ID == r.Self || m.Table.IsRetired(record.ID) || !isAllowed(record):
-			case m.Table.IsEligible(record.ID) && !r.IsSuspect(record.ID):
+			case record.ID == r.Self || m.Table.Peers.IsRetired(record.ID) || !isAllowed(record):
+			case m.Table.Peers.IsEligible(record.ID) && !r.IsSuspect(record.ID):
 				preferred = append(preferred, record)
 			default:
 				others = append(others, record)

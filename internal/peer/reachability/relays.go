@@ -94,7 +94,7 @@ func (m *Monitor) repairAttachments(ctx context.Context, attachments *[protocol.
 	for slot := range attachments {
 		var isSuitable bool
 		m.Host.Run(func() {
-			record, _ := m.Table.GetPeer(relays[slot])
+			record, _ := m.Table.Peers.GetPeer(relays[slot])
 			isSuitable = m.canRelay(record)
 		})
 		if !isSuitable {
@@ -132,7 +132,7 @@ func (m *Monitor) findRelayOfFamily(ctx context.Context, excluded []protocol.Pee
 }
 
 func (m *Monitor) canRelay(record protocol.PeerRecord) bool {
-	return !record.Reachability.IsOutboundOnly && m.Table.IsEligible(record.ID)
+	return !record.Reachability.IsOutboundOnly && m.Table.Peers.IsEligible(record.ID)
 }
 
 func (m *Monitor) publishRelays(relays [protocol.RelayCount]protocol.PeerID) {

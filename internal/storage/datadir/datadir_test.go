@@ -104,7 +104,7 @@ func TestDamagedTableFallsBackToContacts(t *testing.T) {
 	locked, _ := createLocked(t)
 	testassert.RequireNoError(t, locked.SaveTable(EncodedTable{encoded: []byte("garbage")}))
 	table, err := locked.ReadTable()
-	if _, isKnown := table.GetPeer(2); err == nil || !isKnown {
+	if _, isKnown := table.Peers.GetPeer(2); err == nil || !isKnown {
 		t.Errorf("error is %v and the contact is known: %t; expected both", err, isKnown)
 	}
 }

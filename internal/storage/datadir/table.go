@@ -17,9 +17,9 @@ func (d *Directory) ReadTable() (*directory.Table, error) {
 	table := directory.NewTable(d.Invitation.GetArchive())
 	err := errors.Join(mergeTableFile(table, d.getFilePath(tableFileName)), mergeTableFile(table, d.getFilePath(orderFileName)))
 	for _, contact := range d.Invitation.Contacts {
-		if _, isKnown := table.GetPeer(contact.ID); !isKnown {
+		if _, isKnown := table.Peers.GetPeer(contact.ID); !isKnown {
 			// Revision 0 yields to any record that the peer itself has published.
-			table.MergePeer(protocol.PeerRecord{ID: contact.ID, Address: contact.Address})
+			table.Peers.MergePeer(protocol.PeerRecord{ID: contact.ID, Address: contact.Address})
 		}
 	}
 	return table, err

@@ -141,7 +141,7 @@ func TestRevokedPeerKeepsCurrentCopiesUntilItIsSalvaged(t *testing.T) {
 	cluster.RunCommand("get", held[3], "-").ExpectExitCode(4)
 
 	revoked.Kill()
-	if saved := testassert.RequireValue(testassert.RequireValue(datadir.Open(revoked.DataDirectory)).ReadTable()); !saved.IsRevoked(revoked.ID) {
+	if saved := testassert.RequireValue(testassert.RequireValue(datadir.Open(revoked.DataDirectory)).ReadTable()); !saved.Orders.IsRevoked(revoked.ID) {
 		t.Error("the revocation is not on the peer's disk")
 	}
 	cluster.StartPeer(revoked)

@@ -46,7 +46,7 @@ func TestRevokeAbsentForDrainsBeforeItRevokes(t *testing.T) {
 	harness.WaitForListedPeer(cluster, absent, "the peer is absent", func(row admin.Peer) bool { return row.State == admin.StateAbsent })
 	revocations := testassert.RequireValue(cluster.Admin.RevokeAbsentPeers(t.Context(), 1, false))
 	cluster.Admin.GetSession().AccessTable(func(table *directory.Table) {
-		drains := table.ListOrders(protocol.OrderDrain)
+		drains := table.Orders.ListOrders(protocol.OrderDrain)
 		if len(revocations) != 1 || len(drains) != 1 || !slices.Contains(drains[0].Peers, absent.ID) {
 			t.Errorf("the revocations are %+v and the drain orders %+v, expected one of each for %s", revocations, drains, absent.ID)
 		}
@@ -80,7 +80,7 @@ func TestOrdersThatAnAdministratorGivesDuringItsRevocationStand(t *testing.T) {
 	(<-revocation).ExpectExitCode(0)
 	testassert.RequireNoError(t, cluster.Admin.GetSession().Synchronize(t.Context(), cluster.GetWitnesses(0)[0].ID))
 	cluster.Admin.GetSession().AccessTable(func(table *directory.Table) {
-		if voided := slices.DeleteFunc(confirmed, table.IsRevoked); len(voided) > 0 {
+		if voided := slices.DeleteFunc(confirmed, table.Orders.IsRevoked); len(voided) > 0 {
 			t.Errorf("the confirmed revocations of %v are void", voided)
 		}
 	})
@@ -150,7 +150,7 @@ func TestPeerReturnsToServiceOnceItsRevocationIsVoid(t *testing.T) {
 	cluster.StartPeer(neighbor)
 	cluster.WaitUntil("the neighbor has saved the order of the revoked administrator", func(context.Context) error {
 		output := runAsDeputy("revoke", "--force", source.ID.String(), "--reply-timeout", "1s", "--timeout", "8s")
-		if !harness.ReadSavedTable(t, neighbor).IsRevoked(source.ID) {
+		if !harness.ReadSavedTable(t, neighbor).Orders.IsRevoked(source.ID) {
 			return errors.New(output.Stderr)
 		}
 		return nil
@@ -159,7 +159,7 @@ func TestPeerReturnsToServiceOnceItsRevocationIsVoid(t *testing.T) {
 	harness.StartEachPeer(cluster, nearSide)
 	waitForAcceptingPeers(cluster, others)
 	cluster.WaitUntil("the neighbor has discarded the void order", func(context.Context) error {
-		if harness.ReadSavedTable(t, neighbor).IsRevoked(source.ID) {
+		if harness.ReadSavedTable(t, neighbor).Orders.IsRevoked(source.ID) {
 			return errors.New("its saved table lists the source as revoked")
 		}
 		return nil

@@ -33,7 +33,7 @@ func TestRevokedPeerKeepsTheAddressOfThePeerThatAnswers(t *testing.T) {
 	// A peer in danger is otherwise the last choice for a contact.
 	harness.RunOnPeerDirectory(cluster, proxy, "danger", "--wait").ExpectExitCode(0)
 	checkSavedProxy := func(context.Context) error {
-		if table := harness.ReadSavedTable(t, source); !table.IsEvacuating(proxy.ID) {
+		if table := harness.ReadSavedTable(t, source); !table.Peers.IsEvacuating(proxy.ID) {
 			return fmt.Errorf("it lacks the current record of %s", proxy.ID)
 		}
 		return nil
@@ -61,7 +61,7 @@ func TestKnownIssueRevokedPeerWithoutALiveContactIsNotSalvaged(t *testing.T) {
 	joiner := cluster.JoinPeer()
 	for _, peer := range others {
 		cluster.WaitUntil("the peer has saved an address that stays valid", func(context.Context) error {
-			if _, isSaved := harness.ReadSavedTable(t, peer).GetPeer(joiner.ID); !isSaved {
+			if _, isSaved := harness.ReadSavedTable(t, peer).Peers.GetPeer(joiner.ID); !isSaved {
 				return fmt.Errorf("it lacks that of %s", joiner.ID)
 			}
 			return nil

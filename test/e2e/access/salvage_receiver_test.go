@@ -47,7 +47,7 @@ func waitForAcceptingPeers(cluster *testcluster.Cluster, peers []*testcluster.Pe
 func waitForSalvageReceiver(cluster *testcluster.Cluster, source, previous protocol.PeerID) (receiver protocol.PeerID) {
 	cluster.WaitUntil("the order names a new receiver", func(ctx context.Context) error {
 		err := cluster.Admin.RefreshDirectory(ctx)
-		if cluster.Admin.GetSession().AccessTable(func(table *directory.Table) { receiver = table.GetSalvage(source).Receiver }); receiver == previous {
+		if cluster.Admin.GetSession().AccessTable(func(table *directory.Table) { receiver = table.Orders.GetSalvage(source).Receiver }); receiver == previous {
 			return errors.Join(err, errors.New("there is no new order"))
 		}
 		return nil
@@ -162,7 +162,7 @@ func TestSalvageNeedsTheFinalReportBesideAnAbsentHolderWithAFaultyDisk(t *testin
 	cluster.StartPeer(faulty)
 	cluster.WaitUntil("the other peers know of the fault", func(context.Context) error {
 		for _, peer := range cluster.GetPeers() {
-			if peer != faulty && harness.ReadSavedTable(t, peer).GetFault(faulty.ID) != protocol.RefusalDamagedDisk {
+			if peer != faulty && harness.ReadSavedTable(t, peer).Peers.GetFault(faulty.ID) != protocol.RefusalDamagedDisk {
 				return fmt.Errorf("peer %d does not", peer.Index)
 			}
 		}

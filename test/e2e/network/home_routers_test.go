@@ -103,7 +103,7 @@ func TestPeerThatHasLostIPv4StaysReachable(t *testing.T) {
 		peer := c.GetPeers()[0]
 		c.WaitUntil("the peer has saved the IPv6 addresses of the others", func(context.Context) error {
 			for _, other := range c.GetPeers()[1:] {
-				if record, _ := harness.ReadSavedTable(t, peer).GetPeer(other.ID); record.Reachability.SecondAddress == "" {
+				if record, _ := harness.ReadSavedTable(t, peer).Peers.GetPeer(other.ID); record.Reachability.SecondAddress == "" {
 					return fmt.Errorf("it lacks that of peer %d", other.Index)
 				}
 			}
@@ -164,7 +164,7 @@ func startPeerWithIPv6Address(t *testing.T, c *testcluster.Cluster) *testcluster
 func restartWithoutIPv4(t *testing.T, c *testcluster.Cluster, peer *testcluster.Peer) {
 	contact := c.GetPeers()[0]
 	c.WaitUntil("the peer has saved an IPv6 address", func(context.Context) error {
-		if record, _ := harness.ReadSavedTable(t, peer).GetPeer(contact.ID); record.Reachability.SecondAddress == "" {
+		if record, _ := harness.ReadSavedTable(t, peer).Peers.GetPeer(contact.ID); record.Reachability.SecondAddress == "" {
 			return fmt.Errorf("it lacks that of %s", contact.ID)
 		}
 		return nil

@@ -21,8 +21,8 @@ func saveLongAbsence(t *testing.T, peer *testcluster.Peer, absent protocol.PeerR
 	t.Helper()
 	table := harness.ReadSavedTable(t, peer)
 	absent.AbsentSince = protocol.NewTimestamp(time.Now().Add(-8 * 24 * time.Hour))
-	table.MergePeer(absent)
-	table.ExpirePeer(absent.ID)
+	table.Peers.MergePeer(absent)
+	table.Peers.ExpirePeer(absent.ID)
 	locked, err := testassert.RequireValue(datadir.Open(peer.DataDirectory)).Lock()
 	testassert.RequireNoError(t, err)
 	testassert.RequireNoError(t, errors.Join(locked.SaveTable(locked.EncodeTable(table, datadir.RetainAll)), locked.Close()))
@@ -80,7 +80,7 @@ func TestDomainAlertNamesAnExpiredHolder(t *testing.T) {
 		return err
 	})
 	// Only the witnesses keep the record of a holder.
-	cluster.Admin.GetSession().AccessTable(func(table *directory.Table) { table.ExpirePeer(holder.ID) })
+	cluster.Admin.GetSession().AccessTable(func(table *directory.Table) { table.Peers.ExpirePeer(holder.ID) })
 	scope := admin.AlertScope{Domain: domain}
 	for _, scope.Peers = range [][]protocol.PeerID{nil, {other.ID}} {
 		result := testassert.RequireValue(cluster.Admin.RaiseAlert(t.Context(), scope))
@@ -101,15 +101,15 @@ func TestDomainAlertNamesAnExpiredHolder(t *testing.T) {
 			return
 		}
 		cluster.Admin.GetSession().AccessTable(func(table *directory.Table) {
-			record, _ := table.GetPeer(holder.ID)
-			table.MergePeer(protocol.PeerRecord{ID: holder.ID, Revision: record.Revision + 2, Address: holder.Host.Listen.String(), Domain: "moved", AbsentSince: record.AbsentSince})
+			record, _ := table.Peers.GetPeer(holder.ID)
+			table.Peers.MergePeer(protocol.PeerRecord{ID: holder.ID, Revision: record.Revision + 2, Address: holder.Host.Listen.String(), Domain: "moved", AbsentSince: record.AbsentSince})
 		})
 	})
 	if err == nil || !slices.Equal(progress.RemainingPeers, []protocol.PeerID{holder.ID}) {
 		t.Errorf("the evacuation is %+v with error %v, expected the holder although its domain has changed", progress, err)
 	}
 
-	cluster.Admin.GetSession().AccessTable(func(table *directory.Table) { table.ExpirePeer(holder.ID) })
+	cluster.Admin.GetSession().AccessTable(func(table *directory.Table) { table.Peers.ExpirePeer(holder.ID) })
 	harness.KillEachPeer(witnesses)
 	for _, alertedDomain := range []string{otherDomain, "unlisted"} {
 		if result := testassert.RequireValue(cluster.Admin.RaiseAlert(t.Context(), admin.AlertScope{Domain: alertedDomain})); !result.MayLackExpiredHolders {

@@ -92,7 +92,7 @@ func TestDomainAlertNamesItsPeersByID(t *testing.T) {
 	peer := harness.ListNonWitnesses(cluster)[0]
 	testassert.RequireValue(cluster.Admin.RaiseAlert(t.Context(), admin.AlertScope{Domain: getPeerDomain(t, cluster, peer)}))
 	cluster.Admin.GetSession().AccessTable(func(table *directory.Table) {
-		if table.MergePeer(protocol.PeerRecord{ID: peer.ID, Revision: 1 << 62, Domain: "another host"}); !table.IsAlerted(peer.ID) {
+		if table.Peers.MergePeer(protocol.PeerRecord{ID: peer.ID, Revision: 1 << 62, Domain: "another host"}); !table.Peers.IsAlerted(peer.ID) {
 			t.Errorf("peer %s is not alerted after a change of its domain", peer.ID)
 		}
 	})

@@ -115,7 +115,7 @@ func TestDashboardWithdrawsAnEmptyDiskBesideASilentPeer(t *testing.T) {
 	cluster.WaitUntil("other peers know of the return", func(ctx context.Context) error {
 		err := cluster.Admin.GetSession().Synchronize(ctx, cluster.GetWitnesses(0)[0].ID)
 		cluster.Admin.GetSession().AccessTable(func(table *directory.Table) {
-			if record, _ := table.GetPeer(endangered.ID); record.Revision < revision {
+			if record, _ := table.Peers.GetPeer(endangered.ID); record.Revision < revision {
 				err = fmt.Errorf("the revision is %d, expected %d", record.Revision, revision)
 			}
 		})

@@ -60,7 +60,7 @@ func TestInterruptedSettingNeverReplacesALaterConfirmedOne(t *testing.T) {
 	}
 	setEpoch("3h").ExpectExitCode(4)
 	harness.KillEachPeer(majority)
-	if actual := harness.ReadSavedTable(t, minority[0]).GetSettings().Epoch; actual != 3*time.Hour {
+	if actual := harness.ReadSavedTable(t, minority[0]).Orders.GetSettings().Epoch; actual != 3*time.Hour {
 		t.Errorf("the minority has the epoch %s, expected 3h", actual)
 	}
 

@@ -24,7 +24,7 @@ func TestConfirmedOrderSurvivesKillOfEveryPeer(t *testing.T) {
 	savedCount := 0
 	for _, peer := range cluster.GetPeers() {
 		peer.Kill()
-		if harness.ReadSavedTable(t, peer).GetSettings().RotationPaused {
+		if harness.ReadSavedTable(t, peer).Orders.GetSettings().RotationPaused {
 			savedCount++
 		}
 	}
@@ -48,7 +48,7 @@ func TestAlertIsConfirmedOnlyByPeersThatSavedIt(t *testing.T) {
 	result, err := cluster.Admin.RaiseAlert(t.Context(), admin.AlertScope{Peers: []protocol.PeerID{healthy.ID, failing.ID}})
 	testassert.RequireNoError(t, err)
 	healthy.Kill()
-	if !harness.ReadSavedTable(t, healthy).IsAlerted(healthy.ID) {
+	if !harness.ReadSavedTable(t, healthy).Peers.IsAlerted(healthy.ID) {
 		t.Errorf("peer %s confirmed the alert, but its disk lacks it", healthy.ID)
 	}
 	if len(result.UnreachablePeers) != 1 || result.UnreachablePeers[0] != failing.ID {
@@ -76,7 +76,7 @@ func TestOrderCountsConfirmationsAfterTheReplyTimeout(t *testing.T) {
 	command := cluster.NewCommand("settings", "set", "rotation=paused")
 	testassert.RequireNoError(t, command.Start())
 	cluster.WaitUntil("the order has been pushed", func(context.Context) error {
-		if !harness.ReadSavedTable(t, peers[0]).GetSettings().RotationPaused {
+		if !harness.ReadSavedTable(t, peers[0]).Orders.GetSettings().RotationPaused {
 			return errors.New("peer 0 has not saved it")
 		}
 		return nil
@@ -134,7 +134,7 @@ func TestJoinersLetOnlyOneSideOfASplitConfirmASetting(t *testing.T) {
 	harness.KillEachPeer(majority)
 	harness.StartEachPeer(cluster, slices.Concat(minority, joiners))
 	cluster.WaitUntil("each running peer has saved both joiners", func(context.Context) error {
-		if slices.ContainsFunc(slices.Concat(minority, joiners), func(peer *testcluster.Peer) bool { return harness.ReadSavedTable(t, peer).GetIDCount() < 9 }) {
+		if slices.ContainsFunc(slices.Concat(minority, joiners), func(peer *testcluster.Peer) bool { return harness.ReadSavedTable(t, peer).Peers.GetIDCount() < 9 }) {
 			return errors.New("a table has fewer than 9 peers")
 		}
 		return nil

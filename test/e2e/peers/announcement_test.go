@@ -30,7 +30,7 @@ func countPeersWithState(t *testing.T, cluster *testcluster.Cluster, peer *testc
 		if other != peer {
 			testassert.RequireNoError(t, cluster.Admin.GetSession().Synchronize(t.Context(), other.ID))
 			cluster.Admin.GetSession().AccessTable(func(table *directory.Table) {
-				if record, _ := table.GetPeer(peer.ID); record.State == state {
+				if record, _ := table.Peers.GetPeer(peer.ID); record.State == state {
 					count++
 				}
 			})
@@ -293,7 +293,7 @@ func TestPeerWithInconclusiveChecksAttachesToRelays(t *testing.T) {
 		peer.Arguments = []string{"--advertise", address}
 		cluster.StartPeer(peer)
 		cluster.WaitUntil("the peer has saved its address", func(context.Context) error {
-			if record, _ := harness.ReadSavedTable(t, peer).GetPeer(peer.ID); record.Address != address {
+			if record, _ := harness.ReadSavedTable(t, peer).Peers.GetPeer(peer.ID); record.Address != address {
 				return errors.New("it has not")
 			}
 			return nil

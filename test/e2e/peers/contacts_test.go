@@ -38,7 +38,7 @@ func TestEmptyPeerInDangerKeepsFewAddressesAndRejoins(t *testing.T) {
 
 	cluster.RunCommand("alert", "--wait", "--peers", harness.WriteInputFile(t, "peers", alerted.ID.String())).ExpectExitCode(0)
 	expectSavedAddresses(alerted)
-	if !harness.ReadSavedTable(t, alerted).IsAlerted(alerted.ID) {
+	if !harness.ReadSavedTable(t, alerted).Peers.IsAlerted(alerted.ID) {
 		t.Error("the reduced directory file lacks the alert")
 	}
 
@@ -60,8 +60,8 @@ func TestEmptyPeerInDangerKeepsFewAddressesAndRejoins(t *testing.T) {
 		return harness.FindSurveyedPeer(survey, endangered.ID).State == admin.StateActive
 	})
 	cluster.WaitUntil("the cleared peer has saved every address", func(context.Context) error {
-		if table, _ := opened.ReadTable(); table.GetIDCount() != peerCount {
-			return fmt.Errorf("its directory file has %d peers", table.GetIDCount())
+		if table, _ := opened.ReadTable(); table.Peers.GetIDCount() != peerCount {
+			return fmt.Errorf("its directory file has %d peers", table.Peers.GetIDCount())
 		}
 		return nil
 	})
@@ -138,8 +138,8 @@ func TestLateNotificationRestoresNoAddressOnASafeDisk(t *testing.T) {
 	// The paused group cannot tell the peer that the notification is stale.
 	connection := openPeerSession(t, witnesses[0])
 	cluster.PausePeers(witnesses...)
-	record, _ := harness.ReadSavedTable(t, endangered).GetPeer(endangered.ID)
-	connection.AccessTable(func(table *directory.Table) { table.MergePeer(record) })
+	record, _ := harness.ReadSavedTable(t, endangered).Peers.GetPeer(endangered.ID)
+	connection.AccessTable(func(table *directory.Table) { table.Peers.MergePeer(record) })
 	_, err := session.Call[*protocol.Done](t.Context(), connection, endangered.ID, &protocol.CopyNotification{Copies: []protocol.CopyRef{{Transfer: 1, Version: 1}}})
 	testassert.RequireNoError(t, err)
 	_, err = cluster.Admin.RaiseAlert(t.Context(), admin.AlertScope{Peers: []protocol.PeerID{endangered.ID}}) // An order forces a save.

@@ -64,7 +64,7 @@ func writeArchiveFixture(t *testing.T) {
 		testassert.RequireNoError(t, err)
 		cluster.WaitUntil("the peer has saved the order to pause", func(context.Context) error {
 			table, err := directory.ReadTable()
-			if err == nil && !table.GetSettings().RotationPaused {
+			if err == nil && !table.Orders.GetSettings().RotationPaused {
 				return errors.New("its directory file lacks the order")
 			}
 			return err
@@ -127,9 +127,9 @@ func moveToNewHosts(t *testing.T, layout admin.Layout, hosts *testbed.Archive) (
 		table, err := directory.ReadTable()
 		testassert.RequireNoError(t, err)
 		for _, contact := range contacts {
-			record, _ := table.GetPeer(contact.ID)
+			record, _ := table.Peers.GetPeer(contact.ID)
 			record.Revision, record.Address = record.Revision+1, contact.Address
-			table.MergePeer(record)
+			table.Peers.MergePeer(record)
 		}
 		locked, err := directory.Lock()
 		testassert.RequireNoError(t, err)
