@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"custody/internal/peer/control"
+	"custody/internal/protocol"
 )
 
 func (p *Peer) answerControlRequest(request control.Request) (control.Report, error) {
@@ -65,6 +66,7 @@ func (p *Peer) createReport() control.Report {
 		IsAlerted:          p.table.IsAlerted(p.GetID()),
 		IsDraining:         p.table.IsDraining(p.GetID()),
 		IsRevoked:          p.table.IsRevoked(p.GetID()),
+		IsOutdated:         p.table.GetTargetFormat() > protocol.NewestFormat,
 		IsStateUnconfirmed: !p.stateAnnouncer.isConfirmed(),
 		HasWitnessLog:      !p.node.Witness.IsEmpty(),
 		OtherPeerCount:     p.table.GetEligibleCount(),

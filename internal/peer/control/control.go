@@ -30,6 +30,7 @@ type Report struct {
 	IsAlerted          bool // The administrator has put the peer in danger.
 	IsDraining         bool // By an order of the administrator.
 	IsRevoked          bool
+	IsOutdated         bool // The archive's target format is newer than this release.
 	IsStateUnconfirmed bool // Too few other peers have acknowledged the state of Status.Record.
 	HasWitnessLog      bool
 	OtherPeerCount     int // Eligible peers other than this one.

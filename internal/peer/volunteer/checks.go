@@ -148,6 +148,9 @@ func checkState(report *control.Report) Check {
 	case report.Status.IsEvacuating:
 		return newCheck("peer", health.LevelWarning, "leaving the archive").
 			withNextStep("keep it running until 'custody leave' finishes")
+	case report.IsOutdated:
+		return newCheck("peer", health.LevelFailed, "version %s is too old for the archive, so this peer gets no documents", report.Status.Record.GetRelease()).
+			withNextStep("upgrade custody, and restart the peer")
 	}
 	return newCheck("peer", health.LevelOK, "running version %s", report.Status.Record.GetRelease())
 }

@@ -150,6 +150,22 @@ func TestPreviousReleaseRefusesTheWitnessLogOfANewArchive(t *testing.T) {
 	}
 }
 
+// The order stands for the finalize of a later release.
+func TestPeerBelowTheTargetServesAndAsksForAnUpgrade(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1})
+	documents := harness.StoreGeneratedDocuments(c, 10)
+	testassert.RequireNoError(t, c.Admin.PublishUpgrade(t.Context(), &admin.Upgrade{FormatVersion: protocol.NewestFormat + 1}))
+	c.WaitUntil("doctor asks for an upgrade", func(context.Context) error {
+		if output := harness.RunOnPeerDirectory(c, c.GetPeers()[0], "doctor"); !strings.Contains(output.Stdout, "upgrade custody") {
+			return errors.New(output.Stdout)
+		}
+		return nil
+	})
+	harness.ExpectOutputText(t, c.RunCommand("upgrade", "finalize").ExpectExitCode(2).Stderr, "upgrade custody")
+	c.ExpectDocuments(documents)
+}
+
 // expectRefusal kills a witness, and expects that binaryPath does not start on its disk.
 func expectRefusal(t *testing.T, witness *testcluster.Peer, binaryPath string) {
 	t.Helper()
