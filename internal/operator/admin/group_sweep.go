@@ -108,6 +108,7 @@ func (a *Admin) GetGroupStatus(ctx context.Context, id protocol.GroupID, query p
 	group.ReachableVoterCount, group.IsRecovering, group.leaderTime = status.ReachableVoterCount, status.Recovering, status.Time
 	group.ObjectCount, group.OverdueCount, group.PendingTransferCount = status.ObjectCount, status.OverdueCount, status.PendingTransferCount
 	group.hasKeptCopy, group.FormatVersion = len(status.KeptHolders) > 0, status.Format
+	group.disputeHolders = status.DisputeHolders
 	if status.ObjectCount > 0 {
 		group.LongestHoldDurationSeconds = max(status.Time.Sub(status.OldestHeldSince), 0).Seconds()
 	}

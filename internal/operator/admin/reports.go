@@ -75,8 +75,9 @@ type Group struct {
 	Witnesses                  []protocol.PeerID      `json:"witnesses"` // The voters.
 	Learners                   []protocol.PeerID      `json:"learners,omitempty" table:"-"`
 
-	leaderTime  protocol.Timestamp
-	hasKeptCopy bool
+	leaderTime     protocol.Timestamp
+	disputeHolders []protocol.PeerID
+	hasKeptCopy    bool
 }
 
 // Outage tells what would restore the majority of a group.

@@ -22,6 +22,7 @@ var verdictRules = append([]verdictRule{
 	findBlockedEvacuations,
 	findLostGroups,
 	findUnavailableGroups,
+	findDisputedGroups,
 	findLostDocuments,
 	findAlertedPeers,
 	findRecoveringGroups,
@@ -178,6 +179,20 @@ func findBlockedEvacuations(s *Survey) health.Finding {
 	return reportCount(count, "unreachable peer", health.LevelFailed, "evacuation_blocked",
 		"documents remain on %s in danger",
 		"have each switched on if that is safe. For one that was seized, run 'custody revoke ID --force'")
+}
+
+// findDisputedGroups precedes findLostDocuments, because a restored group also takes the copies that its lost writes have replaced for lost.
+func findDisputedGroups(s *Survey) health.Finding {
+	groups := slices.DeleteFunc(slices.Clone(s.Groups), func(group Group) bool { return len(group.disputeHolders) == 0 })
+	if len(groups) == 0 {
+		return health.Finding{}
+	}
+	first := groups[0]
+	return reportCount(len(groups), "group", health.LevelFailed, "groups_disputed",
+		"holders report stores that are missing from %s, whose witnesses were probably restored from backups",
+		fmt.Sprintf("keep peer %[1]s running, switch off the witnesses of group %[2]d %[3]v, run 'custody revoke --force' for them, and then "+
+			"'custody recover-group %[2]d --accept-lost-writes'. If no witness was restored, peer %[1]s is faulty or modified: revoke it instead",
+			first.disputeHolders[0], first.ID, first.Witnesses))
 }
 
 func findLostDocuments(s *Survey) health.Finding {
