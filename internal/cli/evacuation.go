@@ -308,6 +308,9 @@ func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
 			"To erase the bytes anyway, run `%s`.", e.flag.formatCommand("danger --discard-damaged"))
 	case progress.HasUnlabelledBytes:
 		return "The peer has just started, and waits some seconds for the witnesses to name any document that it should have."
+	case progress.Obstacle == volunteer.ObstacleRevoked && progress.CopyCount == 0:
+		return "This peer is revoked, and deletes each witness log once its group has removed it. If that lasts, the group lacks a majority or " +
+			"another peer, or the peers that answer run an earlier release: ask the administrator to run `custody status`."
 	case progress.Obstacle == volunteer.ObstacleRevoked:
 		return fmt.Sprintf("This peer is revoked, so it may send nothing until the administrator runs `custody salvage %s`. Ask for that now.", e.directory.Identity.ID)
 	case progress.Obstacle == volunteer.ObstacleUndecided:

@@ -35,7 +35,7 @@ type PeerRecord struct {
 	Address         string
 	Domain          string // Failure domain.
 	State           PeerState
-	SoftwareVersion string // A result of DescribeSoftware, or only the release for a peer of FormatBase.
+	SoftwareVersion string // The text of its peerTraits.
 	Reachability    Reachability
 	Fault           RefusalReason // The fault of its own for which the peer accepts nothing, if any.
 	// AbsentSince is the time at which other peers found that this revision does not answer, or zero.

@@ -1,10 +1,7 @@
 package protocol
 
 import (
-	"fmt"
 	"reflect"
-	"strconv"
-	"strings"
 )
 
 // FormatVersion names a set of messages, log commands and stored formats. A build supports every version up to NewestFormat.
@@ -74,29 +71,4 @@ func CheckFormat(message Message, available FormatVersion) *Error {
 			GetOperationName(message), required, available)
 	}
 	return nil
-}
-
-// formatSeparator precedes the supported version in PeerRecord.SoftwareVersion. A field of its own would not
-// survive gossip, because a peer of FormatBase passes on only the fields that it knows.
-const formatSeparator = " format "
-
-// DescribeSoftware returns the PeerRecord.SoftwareVersion of a release that supports every version up to supported.
-func DescribeSoftware(release string, supported FormatVersion) string {
-	return fmt.Sprintf("%s%s%d", release, formatSeparator, supported)
-}
-
-// GetRelease returns SoftwareVersion without the supported version. It is empty for a bootstrap peer that has never run.
-func (r *PeerRecord) GetRelease() string {
-	release, _, _ := strings.Cut(strings.TrimSuffix(r.SoftwareVersion, slowUplinkSuffix), formatSeparator)
-	return release
-}
-
-// GetSupportedFormat returns the newest version that the peer supported when it published the record.
-func (r *PeerRecord) GetSupportedFormat() FormatVersion {
-	_, text, hasVersion := strings.Cut(r.SoftwareVersion, formatSeparator)
-	if !hasVersion {
-		return FormatBase
-	}
-	version, _ := strconv.ParseUint(strings.TrimSuffix(text, slowUplinkSuffix), 10, 8) // It is zero for a malformed number.
-	return FormatVersion(version)
 }
