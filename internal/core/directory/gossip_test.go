@@ -8,6 +8,7 @@ import (
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
+	"custody/test/testassert"
 )
 
 type testPeer struct {
@@ -95,6 +96,7 @@ func (p *testPeer) mergeRoute(route protocol.Route) {
 }
 
 func TestGossipAmong2000Peers(t *testing.T) {
+	testassert.SkipIfShort(t)
 	c := startCluster(t, 2000)
 	checkMessageCount := func(subject string, actual, limit float64) {
 		if actual > limit {

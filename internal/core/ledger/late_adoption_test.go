@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 var adoptionSeedCount = flag.Uint64("adoption-seed-count", 5000, "number of seeds of TestLateAdoptionRecordsNoWipedCopy")
@@ -89,7 +90,7 @@ func (m *adoptionModel) runStep() {
 
 func TestLateAdoptionRecordsNoWipedCopy(t *testing.T) {
 	t.Parallel()
-	for seed := range *adoptionSeedCount {
+	for seed := range testassert.ChooseSize(*adoptionSeedCount, 250) {
 		m := newAdoptionModel(t, seed)
 		for stepCount := 0; stepCount < 150 && len(m.copies) > 0; stepCount++ {
 			m.runStep()

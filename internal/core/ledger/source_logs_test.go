@@ -238,7 +238,7 @@ func (m modelLog) checkRecovery(t *testing.T, origin, other modelSurvivor, varia
 func TestEveryPairOfSurvivingLogsIsRecovered(t *testing.T) {
 	t.Parallel()
 	logCount, recoveryCount := 0, 0
-	newModelLog(t).visitExtensions(t, *logLength, func(m modelLog) {
+	newModelLog(t).visitExtensions(t, testassert.ChooseSize(*logLength, 3), func(m modelLog) {
 		logCount++
 		var survivors []modelSurvivor
 		for entryCount := range len(m.entries) + 1 {
@@ -266,7 +266,7 @@ func TestEveryPairOfSurvivingLogsIsRecovered(t *testing.T) {
 // A rollback gives one generation two histories. Each may have acknowledged writes, at the same positions.
 func TestEveryPairOfDivergedLogsKeepsTheVersionsOfBoth(t *testing.T) {
 	t.Parallel()
-	maxLength, recoveryCount := *logLength-1, 0
+	maxLength, recoveryCount := testassert.ChooseSize(*logLength, 3)-1, 0
 	checkPair := func(left, right modelLog, commonCount int) {
 		origin, other := modelSurvivor{left, len(left.entries), len(left.entries)}, modelSurvivor{right, len(right.entries), len(right.entries)}
 		for _, variant := range recoveryVariants {

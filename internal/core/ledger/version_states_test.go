@@ -339,7 +339,7 @@ func TestEveryOrderOfEvidenceGivesTheVerdictsOfTheReference(t *testing.T) {
 	var historyCount, sequenceCount int
 	var checkHistories func(h toldHistory)
 	checkHistories = func(h toldHistory) {
-		if len(h.commands) < *historyLength {
+		if len(h.commands) < testassert.ChooseSize(*historyLength, 2) {
 			for _, command := range h.listNextCommands() {
 				checkHistories(h.appendCommand(t, command))
 			}

@@ -218,6 +218,7 @@ func TestKnownIssueDirectoryKeepsEveryID(t *testing.T) {
 }
 
 func TestYearOfChurn(t *testing.T) {
+	testassert.SkipIfShort(t)
 	baseline := measureHeap()
 	month := runChurn(*yearPeerCount, 30*day, 3*day)
 	monthSize, monthCount := measureHeap()-baseline, month.GetIDCount()

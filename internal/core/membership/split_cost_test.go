@@ -26,7 +26,7 @@ func (c *testCluster) haveEqualTables() bool {
 func TestLongSplitCausesBoundedReports(t *testing.T) {
 	t.Parallel()
 	const maxHealByteCount = 150_000
-	c, byteCount, messageCount := startCluster(t, *splitPeerCount), 0, 0
+	c, byteCount, messageCount := startCluster(t, testassert.ChooseSize(*splitPeerCount, 200)), 0, 0
 	c.ObserveSend = func(_ *simnet.Process, _ protocol.PeerID, _ protocol.Envelope, size int) {
 		byteCount, messageCount = byteCount+size, messageCount+1
 	}
@@ -46,6 +46,7 @@ func TestLongSplitCausesBoundedReports(t *testing.T) {
 }
 
 func TestChurnIsReportedBesideDeferredAbsences(t *testing.T) {
+	testassert.SkipIfShort(t)
 	t.Parallel()
 	c := startCluster(t, 600)
 	crashPeers(c.peers[300:])
@@ -68,6 +69,7 @@ func TestChurnIsReportedBesideDeferredAbsences(t *testing.T) {
 }
 
 func TestKnownIssueAbsencesOfAMassLossAreListedLate(t *testing.T) {
+	testassert.SkipIfShort(t)
 	t.Parallel()
 	c := startCluster(t, 600)
 	crashPeers(c.peers[300:])

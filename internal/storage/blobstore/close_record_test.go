@@ -170,7 +170,7 @@ func TestCloseDuringWritesLeavesNoMismatch(t *testing.T) {
 func TestRandomRestartsOfAHealthyStoreShowNoDamage(t *testing.T) {
 	const seedCount, stepCount = 60, 40
 	options := Options{QuotaBytes: 1 << 20}
-	for seed := range uint64(seedCount) {
+	for seed := range testassert.ChooseSize[uint64](seedCount, 8) {
 		random, directory := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
 		store, _ := openTestStore(t, directory, options)
 		batchCounts := []int{slotsPerPage, 2 * slotsPerPage, 3, 1}[:1+seed%4] // Whole pages leave no gap in the label file.

@@ -1,0 +1,19 @@
+package testassert
+
+import "testing"
+
+// ChooseSize returns short under the flag -short, and otherwise full.
+func ChooseSize[Size any](full, short Size) Size {
+	if testing.Short() {
+		return short
+	}
+	return full
+}
+
+// SkipIfShort is for a test whose assertions hold only at its full size.
+func SkipIfShort(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("needs a large population; run it without -short")
+	}
+}
