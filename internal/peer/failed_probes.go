@@ -77,7 +77,7 @@ func (p *Peer) retryProbes() {
 // countUnreadableCopies omits the copies that are no longer current, or that a failed read has marked as damaged.
 func (p *Peer) countUnreadableCopies() (count int) {
 	for ref := range p.failedProbes.copies {
-		if p.node.Holder.HasUndamagedCopy(ref) {
+		if p.node.Holder.Inventory.HasUndamagedCopy(ref) {
 			count++
 		}
 	}

@@ -110,7 +110,7 @@ func (p *Peer) sendAnswer(exchange stream.Exchange, answer holder.ReadAnswer, fl
 // saveDamage returns once the damage that a read has found is durable, so that a restart cannot hide what the reader is told.
 func (p *Peer) saveDamage(ref protocol.CopyRef, code protocol.Code) {
 	if code == protocol.CodeMissing || code == protocol.CodeCorrupt {
-		p.host.Run(func() { p.node.Holder.ReportDamage(p.getGroup(ref.Object), code, []protocol.CopyRef{ref}) })
+		p.host.Run(func() { p.node.Holder.Scrubber.ReportDamage(code, ref) })
 		_ = p.disk.saveDamageRecord() // The maintenance repeats and logs a failed write.
 	}
 }

@@ -52,7 +52,7 @@ func (p *Peer) receiveTransfer(exchange *transport.Stream, header *protocol.Stre
 	t := &incomingTransfer{peer: p, header: header, exchange: &interruptibleExchange{Stream: exchange}, steps: make(chan func(), 1)}
 	t.input = stream.ReceiveBatch(t.exchange, header)
 	defer t.discardBytes()
-	p.host.Run(func() { p.node.Holder.AcceptStream(exchange.GetRemote().Caller, header, t) })
+	p.host.Run(func() { p.node.Holder.Receiver.AcceptStream(exchange.GetRemote().Caller, header, t) })
 	for !t.isFinished {
 		select {
 		case runStep := <-t.steps:

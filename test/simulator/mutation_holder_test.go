@@ -3,7 +3,7 @@ package simulator
 var holderMutations = []mutation{
 	{
 		name: "check omits the digests", file: "core/holder/reconcile.go", tests: "EqualVersionSeeds",
-		original: "if h.hasInheritedVersion(g, copies) {", replacement: "if false {",
+		original: "if r.hasInheritedVersion(g, copies) {", replacement: "if false {",
 	},
 	{
 		name: "answer to a check without digests wipes", file: "core/holder/reconcile.go", tests: "EqualVersionSeeds",
@@ -11,86 +11,86 @@ var holderMutations = []mutation{
 	},
 	{
 		name: "receiver believes the labels of a store", file: "core/holder/receive.go", tests: "DiffersFromItsPrepareStore",
-		original: "incoming.groupCheck.storeLabels = header.Labels", replacement: "",
+		original: "r.runLeaderChecks(incoming, header.Labels,", replacement: "r.runLeaderChecks(incoming, nil,",
 	},
 	{
-		name: "recovery finds the copy of an unprepared stream", file: "core/holder/group_check.go", tests: "UnpreparedStreamSeeds",
-		original: "check.isRunning = true", replacement: "if check.storeLabels != nil { return }\ncheck.isRunning = true",
+		name: "recovery finds the copy of an unprepared stream", file: "core/holder/receive.go", tests: "UnpreparedStreamSeeds",
+		original: "incoming.isChecking = true", replacement: "if storeLabels != nil { return }\nincoming.isChecking = true",
 	},
 	{
-		name: "damage of a kept copy is not reported", file: "core/holder/reconcile.go", tests: "DamagedKeptCopy",
-		original: "!held.hasSentDamage", replacement: "false",
+		name: "damage of a kept copy is not reported", file: "core/holder/copy_actions.go", tests: "DamagedKeptCopy",
+		original: "held.condition < conditionReported", replacement: "false",
 	},
 	{
-		name: "listing precedes the write of keys", file: "core/holder/reconcile.go", tests: "KeysThatAreBeingWritten",
-		original: "return b.isWritingKeys &&", replacement: "return false &&",
+		name: "listing precedes the write of keys", file: "core/holder/receive.go", tests: "KeysThatAreBeingWritten",
+		original: "return b.arrival.phase == arrivalWritingKeys &&", replacement: "return false &&",
 	},
 	{
 		name: "receiver ignores the fence", file: "core/holder/receive.go", tests: "StartsAfterARecovery",
-		original: "if actual < fence {", replacement: "if actual < fence && false {",
+		original: "actual < fence {", replacement: "actual < fence && false {",
 	},
 	{
 		name: "connections to witnesses expire", file: "core/holder/witness_links.go", tests: "HolderStaysConnected",
-		original: "h.router.RetainConnections(b.group.id)", replacement: "",
+		original: "s.router.RetainConnections(b.group.id)", replacement: "",
 	},
 	{
 		name: "commit before fsync", file: "core/holder/receive.go",
-		original:    "incoming.stream.WriteKeys(b.origin.History, func(err error) {",
-		replacement: "incoming.stream.WriteKeys(b.origin.History, func(error) {})\nfunc(proceed func(error)) { proceed(nil) }(func(err error) {",
+		original:    "incoming.stream.WriteKeys(incoming.history, func(err error) {",
+		replacement: "incoming.stream.WriteKeys(incoming.history, func(error) {})\nfunc(proceed func(error)) { proceed(nil) }(func(err error) {",
 	},
 	{
 		name: "receiver wipes on commit timeout", file: "core/holder/receive.go", tests: "CommitTimesOut",
-		original:    "b.isCommitting = false",
-		replacement: "b.isCommitting = false\nif protocol.GetCode(err) == protocol.CodeNoMajority { h.wipeCopies(incoming.group, append([]*heldCopy{}, b.copies...)) }",
+		original:    "b.arrival.phase = arrivalFinished",
+		replacement: "b.arrival.phase = arrivalFinished\nif protocol.GetCode(err) == protocol.CodeNoMajority { r.scheduler.sender.reconciler.wipeCopies(incoming.group, slices.Clone(b.copies)) }",
 	},
 	{
 		name: "sender wipes without a copy status", file: "core/holder/handoff.go",
-		original:    "h.finishHandoff(outgoing, stateUnconfirmed, true)",
-		replacement: "h.wipeCopies(outgoing.group.id, outgoing.copies)\nh.finishHandoff(outgoing, stateUnconfirmed, true)",
+		original:    "outgoing.hasSucceeded = true",
+		replacement: "outgoing.hasSucceeded = true\ns.reconciler.wipeCopies(outgoing.group.id, outgoing.copies)",
 	},
 	{
-		name: "wipe on unknown", file: "core/holder/reconcile.go", tests: "RecoveryWithoutSurvivor",
+		name: "wipe on unknown", file: "core/holder/copy_actions.go", tests: "RecoveryWithoutSurvivor",
 		original: "case retention.ActionWipe:", replacement: "case retention.ActionWipe, retention.ActionWait:",
 	},
 	{
 		name: "second stream replaces a finished copy", file: "core/holder/receive.go", tests: "RepeatedStream",
-		original: " || h.inventory.findBatch(header.Group, header.Transfer) != nil", replacement: "",
+		original: " || r.inventory.findBatch(header.Group, header.Transfer) != nil", replacement: "",
 	},
 	{
 		name: "announcement is ignored", file: "core/holder/announcements.go", tests: "ConfirmationOverlaps",
-		original: "if held == nil {", replacement: "if true {",
+		original: "if len(tagged) == 0 {", replacement: "if len(tagged) >= 0 {",
 	},
 	{
 		name: "no reconciliation after restart", file: "core/holder/holder.go",
-		original: "h.requestCheck(restored, 0)", replacement: "",
+		original: "h.Reconciler.requestCheck(restored, 0)", replacement: "_ = restored",
 	},
 	{
 		name: "undecided copies fill every check", file: "core/holder/reconcile.go", tests: "UndecidedCopies",
-		original: "cmp.Compare(left.checkAt, right.checkAt)", replacement: "cmp.Compare(0, 0)",
+		original: "cmp.Compare(left.check.dueAt, right.check.dueAt)", replacement: "cmp.Compare(0, 0)",
 	},
 	{
 		name: "copy adopted during its wipe", file: "core/holder/reconcile.go", tests: "WipeHasBegun",
-		original: "wiping = append(wiping, held.label.GetRef())", replacement: "",
+		original: "return getRefs(listCopies(batches, (*heldCopy).isObsolete))", replacement: "return nil",
 	},
 	{
 		name: "listing sets no fence", file: "core/holder/reconcile.go", tests: "LateCopyStatus",
-		original: "h.table.MergeRoute(route)", replacement: "",
+		original: "r.table.Routes.MergeRoute(route)", replacement: "",
 	},
 	{
 		name: "damage not reported after an adoption", file: "core/holder/reconcile.go", tests: "AdoptedCorruptCopy",
-		original: "held.isReported, held.hasSentDamage = false, false", replacement: "",
+		original: "held.condition = min(held.condition, conditionDamaged)", replacement: "",
 	},
 	{
-		name: "absent copy awaits its adoption", file: "core/holder/reconcile.go", tests: "UnrecoveredLostCopy",
-		original: "h.removeCopies(unrecoverable)", replacement: "",
+		name: "absent copy awaits its adoption", file: "core/holder/copy_actions.go", tests: "UnrecoveredLostCopy",
+		original: "r.inventory.removeCopies(next.unrecoverable)", replacement: "",
 	},
 	{
-		name: "damaged copies never read again", file: "core/holder/damage.go", tests: "TransientReadError",
-		original: "h.scheduleVerification()", replacement: "",
+		name: "damaged copies never read again", file: "core/holder/scrubber.go", tests: "TransientReadError",
+		original: "s.scheduleReread()", replacement: "",
 	},
 	{
-		name: "rejected copy counts as damaged without a second read", file: "core/holder/damage.go", tests: "BadMemory",
-		original: "h.applyVerification(copies, readable)", replacement: "h.applyVerification(copies, nil)",
+		name: "rejected copy counts as damaged without a second read", file: "core/holder/scrubber.go", tests: "BadMemory",
+		original: "s.applyReread(copies, readable)", replacement: "s.applyReread(copies, nil)",
 	},
 	{
 		name: "damaging disk keeps accepting", file: "core/holder/disk_health.go", tests: "CorruptingDisk",
@@ -105,43 +105,43 @@ var holderMutations = []mutation{
 		original: "(!hasReceived || transfer < first)", replacement: "(!hasReceived || transfer < first || true)",
 	},
 	{
-		name: "stopped group retains no unlabelled bytes", file: "core/holder/damage.go", tests: "StaleLabelPageStayWhile",
-		original: " && !h.store.MayLackGroupLabels(id)", replacement: "",
+		name: "stopped group retains no unlabelled bytes", file: "core/holder/space_guard.go", tests: "StaleLabelPageStayWhile",
+		original: " && !g.store.MayLackGroupLabels(id)", replacement: "",
 	},
 	{
-		name: "stopped group retains the bytes of every peer", file: "core/holder/damage.go", tests: "SafeBesideAnUnavailableGroup",
-		original: "isExcluded := check", replacement: "isExcluded := false && check",
+		name: "stopped group retains the bytes of every peer", file: "core/holder/space_guard.go", tests: "SafeBesideAnUnavailableGroup",
+		original: "isExcluded := trustsGroupIndex", replacement: "isExcluded := false && trustsGroupIndex",
 	},
 	{
-		name: "failed wipe repeated without a new copy status", file: "core/holder/reconcile.go", tests: "FailedWipe",
-		original: "h.reopenCopies(copies)", replacement: "h.reactor.RunAfter(wipeRetryDelay, func() { h.wipeCopies(id, copies) })",
+		name: "failed wipe repeated without a new copy status", file: "core/holder/copy_actions.go", tests: "FailedWipe",
+		original: "r.reopenCopies(copies)", replacement: "r.reactor.RunAfter(recheckInterval, func() { r.wipeCopies(id, copies) })",
 	},
 	{
 		name: "ineligible receiver keeps receiving", file: "core/holder/receive.go", tests: "ReceiverInDanger",
-		original: "incoming.stream.Interrupt()", replacement: "",
+		original: "if incoming.isArriving() && r.checkIncoming(", replacement: "if false && r.checkIncoming(",
 	},
 	{
 		name: "sender aborts before a partial commit", file: "core/holder/handoff.go", tests: "InterruptedStream",
-		original: "abortAt += h.reactor.ScaleTimeout(partialCommitTimeout)", replacement: "",
+		original: "abortAt += s.reactor.ScaleTimeout(partialCommitTimeout)", replacement: "",
 	},
 	{
 		name: "read server does not report a damaged copy", file: "core/holder/read_server.go", tests: "ReadOfADamagedCopy",
-		original: "s.holder.ReportDamage(group, code, []protocol.CopyRef{confirmed.location.Copy})", replacement: "_ = group",
+		original: "s.scrubber.ReportDamage(code, confirmed.location.Copy)", replacement: "",
 	},
 	{
 		name: "order confirmed before it is saved", file: "core/node/requests.go", tests: "OrderIsDurable",
 		original: "request.Caller.Role != protocol.RoleAdministrator", replacement: "true",
 	},
 	{
-		name: "receiver aborts a pending store", file: "core/holder/reconcile.go", tests: "RestartedReceiverCommitsAStore",
+		name: "receiver aborts a pending store", file: "core/holder/copy_actions.go", tests: "RestartedReceiverCommitsAStore",
 		original: "if !b.isCommittableStore() ||", replacement: "if true ||",
 	},
 	{
-		name: "receiver commits a store without a read-back", file: "core/holder/reconcile.go", tests: "RestartedReceiverCommitsNoCorrupt",
-		original: "if len(h.selectVerifiedCopies(b.group.id, undamaged)) < len(undamaged) {", replacement: "if false {",
+		name: "receiver commits a store without a read-back", file: "core/holder/copy_actions.go", tests: "RestartedReceiverCommitsNoCorrupt",
+		original: "if len(r.scrubber.selectVerifiedCopies(intact)) == len(intact) {", replacement: "if true {",
 	},
 	{
-		name: "receiver disowns a store that it will commit", file: "core/holder/admission.go", tests: "RestartedReceiverCommitsAStore",
+		name: "receiver disowns a store that it will commit", file: "core/holder/receive.go", tests: "RestartedReceiverCommitsAStore",
 		original: "stored != nil &&", replacement: "false && stored != nil &&",
 	},
 }

@@ -112,7 +112,7 @@ func TestHandoffInAReplacedGenerationHidesNoCopyFromItsSuccessor(t *testing.T) {
 				c.holdMessages(func(from, to *host, message protocol.Message) bool {
 					return from == receiver && !isGroupRequest[*protocol.Commit](from, to, message)
 				})
-				receiver.process.Run(func() { receiver.node.Holder.FenceGroup(c.oracle.groups[0].route) })
+				receiver.process.Run(func() { receiver.node.Holder.Reconciler.FenceGroup(c.oracle.groups[0].route) })
 			}
 			c.RunFor(5 * time.Second)
 			hasCopy := len(sender.disk.copies) > 0
@@ -204,7 +204,7 @@ func TestLateCopyStatusOfLostGenerationDoesNotWipeAdoptedCopy(t *testing.T) {
 		receiver.crashPeer(false)
 		c.destroyWitnesses()
 		removeCut := c.addCut(func(from, _ protocol.PeerID) bool { return from == sender.record.ID })
-		sender.process.Run(func() { sender.node.Holder.FenceGroup(fence) })
+		sender.process.Run(func() { sender.node.Holder.Reconciler.FenceGroup(fence) })
 		deliverCopyStatuses()
 		c.RunFor(time.Second)
 		c.assertTrue(len(sender.disk.copies) == 1, "a copy status of generation 0 wiped a copy that was listed for generation 1")

@@ -98,7 +98,7 @@ func TestDamagedKeptCopyIsReplacedByAnIntactOne(t *testing.T) {
 		receiver, removeCut := c.handOffKeptCopyWithoutWipe()
 		moved := c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].Label.GetRef()
 		receiver.disk.corruptCopy(getCopyKey(moved))
-		receiver.process.Run(func() { receiver.node.Holder.ReportDamage(0, protocol.CodeCorrupt, []protocol.CopyRef{moved}) })
+		receiver.process.Run(func() { receiver.node.Holder.Scrubber.ReportDamage(protocol.CodeCorrupt, moved) })
 		c.RunFor(5 * time.Second)
 		removeCut()
 		c.waitForCondition(2*time.Minute, "the listed copy is the only intact one", func() bool {

@@ -9,10 +9,14 @@ import (
 )
 
 const (
+	// maxAnnouncementCount bounds the memory that unauthenticated callers can use. A read beyond it only costs a round.
 	maxAnnouncementCount = 512
 	// announcementLifetime is the time in which a handshake must finish for its announcement to count. Expiry only costs a round.
 	announcementLifetime = 2 * time.Second
 )
+
+// announcementHistory has the announcements of the reads of one batch. See recordAnnouncement.
+type announcementHistory []protocol.ReadAnnouncement
 
 type locationCallback = func(protocol.Location, error)
 
@@ -28,19 +32,21 @@ type announcedRead struct {
 
 // AnnounceRead begins the confirmation of a read during its handshake. Only the request with the same announcement gets the result.
 func (s *ReadServer) AnnounceRead(announcement protocol.ReadAnnouncement) {
-	h := s.holder
-	held := h.inventory.findTaggedCopy(announcement.GetCopy())
-	if held == nil {
+	id, tag := announcement.GetCopy()
+	tagged := listCopies(s.inventory.getGroupBatches(id), func(held *heldCopy) bool { return held.label.GetTag() == tag })
+	if len(tagged) == 0 {
 		return
 	}
+	held := tagged[0]
 	if !held.batch.recordAnnouncement(announcement) || len(s.announced) == maxAnnouncementCount || s.limiter.checkRate(held.label.Object, s.GetRate()) != nil {
 		return
 	}
-	read := &announcedRead{object: held.label.Object, expiresAt: h.reactor.GetNow() + announcementLifetime}
+	read := &announcedRead{object: held.label.Object, expiresAt: s.reactor.GetNow() + announcementLifetime}
 	s.announced[announcement] = read
-	h.reactor.RunAfter(announcementLifetime, func() { delete(s.announced, announcement) })
-	h.confirmLocation(read.object, func(location protocol.Location, err error) {
-		if read.isDone, read.location, read.err = true, location, err; read.waiter != nil {
+	s.reactor.RunAfter(announcementLifetime, func() { delete(s.announced, announcement) })
+	s.confirmLocation(read.object, func(location protocol.Location, err error) {
+		read.isDone, read.location, read.err = true, location, err
+		if read.waiter != nil {
 			read.waiter(location, err)
 		}
 	})
@@ -49,10 +55,10 @@ func (s *ReadServer) AnnounceRead(announcement protocol.ReadAnnouncement) {
 // recordAnnouncement reports whether announcement is certainly new. The traffic of a confirmation would tell whoever
 // replays a ClientHello that the copy is still here. A batch that was read from the disk has lost its earlier announcements.
 func (b *batch) recordAnnouncement(announcement protocol.ReadAnnouncement) bool {
-	if b.sender == 0 || len(b.seenAnnouncements) == maxAnnouncementCount || slices.Contains(b.seenAnnouncements, announcement) {
+	if b.sender == 0 || len(b.announcements) == maxAnnouncementCount || slices.Contains(b.announcements, announcement) {
 		return false
 	}
-	b.seenAnnouncements = append(b.seenAnnouncements, announcement)
+	b.announcements = append(b.announcements, announcement)
 	return true
 }
 
@@ -60,12 +66,12 @@ func (b *batch) recordAnnouncement(announcement protocol.ReadAnnouncement) bool 
 func (s *ReadServer) takeAnnouncedRead(request *protocol.ReadRequest) *announcedRead {
 	read := s.announced[request.Announcement]
 	delete(s.announced, request.Announcement)
-	if read == nil || read.object != request.Object || s.holder.reactor.GetNow() >= read.expiresAt {
+	if read == nil || read.object != request.Object || s.reactor.GetNow() >= read.expiresAt {
 		return nil
 	}
 	// A recovery may have asked this peer since the group answered.
 	group, _ := request.Announcement.GetCopy()
-	if read.isDone && read.location.Generation < s.holder.table.GetRoute(group).Position.GetGeneration() {
+	if read.isDone && read.location.Generation < s.getGeneration(group) {
 		return nil
 	}
 	return read
@@ -77,17 +83,4 @@ func (a *announcedRead) awaitLocation(done locationCallback) {
 	} else {
 		a.waiter = done
 	}
-}
-
-func (v *inventory) findTaggedCopy(id protocol.GroupID, tag protocol.CopyTag) *heldCopy {
-	if owner := v.groups[id]; owner != nil {
-		for _, b := range owner.batches {
-			for _, held := range b.copies {
-				if held.label.GetTag() == tag {
-					return held
-				}
-			}
-		}
-	}
-	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"custody/internal/core/membership"
 	"custody/internal/protocol"
 )
 
@@ -14,7 +15,7 @@ type DamageRecord struct {
 	// The damage that existed at that time does not count again after a restart.
 	ClearedCopies     []protocol.CopyRef
 	ClearedLabelCount int
-	// SuspectedCopies have failed a read that their group does not know of yet.
+	// SuspectedCopies have failed a read that their records do not show.
 	SuspectedCopies []protocol.CopyRef `json:",omitempty"`
 	// LostTransfers has the last transfer of each group that has lost a copy here. A restart counts no loss up to it again.
 	LostTransfers TransferLimits `json:",omitempty"`
@@ -33,75 +34,143 @@ func (r *DamageRecord) RecordErasedLabels(previousCount, remainingCount int) {
 	r.ClearedLabelCount = min(remainingCount, r.ClearedLabelCount)
 }
 
-// GetRefusalReason returns why the peer accepts no transfer, or protocol.RefusalNone.
-func (h *Holder) GetRefusalReason() protocol.RefusalReason {
-	switch {
-	case h.health.GetFault() != protocol.RefusalNone:
-		return h.health.GetFault()
-	case h.isDiskDamaging():
-		return protocol.RefusalDamagedDisk
-	case h.isEvacuating():
-		return protocol.RefusalEvacuating
-	case h.store.GetAvailableBytes() == 0:
-		return protocol.RefusalNoSpace
-	default:
-		return protocol.RefusalNone
+// diskHealth decides whether the disk is damaging. Each change of record is saved, and each change of isDamaging is announced.
+type diskHealth struct {
+	store    Store
+	health   *membership.Health
+	onFaults func()
+
+	record     DamageRecord
+	labelCount int                       // Labels that are set aside as damaged.
+	counted    map[*heldCopy]bool        // Copies that record.FaultCount includes.
+	discarded  map[protocol.CopyRef]bool // Copies that the volunteer has given up.
+	losses     lossFilter
+}
+
+func newDiskHealth(store Store, health *membership.Health, onFaults func()) *diskHealth {
+	record, labelCount := store.LoadDamageRecord(), store.GetDamagedLabelCount()
+	return &diskHealth{
+		store: store, health: health, onFaults: onFaults, record: record, labelCount: labelCount,
+		counted: map[*heldCopy]bool{}, discarded: map[protocol.CopyRef]bool{}, losses: newLossFilter(record, labelCount),
 	}
 }
 
-func (h *Holder) isDiskDamaging() bool { return h.damage.record.IsDiskDamaging(h.damage.labelCount) }
+func (d *diskHealth) isDamaging() bool { return d.record.IsDiskDamaging(d.labelCount) }
 
-// HasUnclearedLabels reports whether the disk has damaged or zeroed labels that the volunteer has neither cleared nor discarded.
-func (h *Holder) HasUnclearedLabels() bool {
-	return h.damage.labelCount > h.damage.record.ClearedLabelCount || h.store.HasZeroedLabels()
+func (d *diskHealth) getDamagedLabelCount() int { return d.labelCount }
+
+func (d *diskHealth) hasUnclearedLabels() bool {
+	return d.labelCount > d.record.ClearedLabelCount || d.store.HasZeroedLabels()
 }
 
-// announceDamage must follow each change of isDiskDamaging.
-func (h *Holder) announceDamage() {
+// getFault returns the fault that the peer announces, which need not concern the disk.
+func (d *diskHealth) getFault() protocol.RefusalReason { return d.health.GetFault() }
+
+func (d *diskHealth) announceDamage() {
 	var cause error
-	if h.isDiskDamaging() {
-		cause = fmt.Errorf("%d faults and %d damaged labels", h.damage.record.FaultCount, h.damage.labelCount)
+	if d.isDamaging() {
+		cause = fmt.Errorf("%d faults and %d damaged labels", d.record.FaultCount, d.labelCount)
 	}
-	h.health.SetFault(protocol.RefusalDamagedDisk, cause)
+	d.health.SetFault(protocol.RefusalDamagedDisk, cause)
 }
 
-// ReportDamagedWrite records that the device did not return the bytes of a transfer that it had just stored.
-func (h *Holder) ReportDamagedWrite() { h.addFaults(1) }
+func (d *diskHealth) publishRecord() {
+	d.store.SaveDamageRecord(d.record)
+	d.announceDamage()
+}
+
+func (d *diskHealth) addFaults(count int) {
+	d.record.FaultCount += count
+	d.publishRecord()
+	d.onFaults()
+}
+
+// countFaults adds one fault for each of copies that has none yet.
+func (d *diskHealth) countFaults(copies []*heldCopy) {
+	previousCount := len(d.counted)
+	for _, held := range copies {
+		d.counted[held] = true
+	}
+	if len(d.counted) > previousCount {
+		d.addFaults(len(d.counted) - previousCount)
+	}
+}
+
+// countUnreadableCopies takes copies that have failed a second read.
+func (d *diskHealth) countUnreadableCopies(copies []*heldCopy) {
+	d.countFaults(filterCopies(copies, func(held *heldCopy) bool {
+		return !held.batch.arrival.hasFailedWrite && !slices.Contains(d.record.ClearedCopies, held.label.GetRef())
+	}))
+}
+
+// countLostCopies takes absent copies whose records their group has just marked.
+func (d *diskHealth) countLostCopies(copies []*heldCopy) {
+	for _, held := range copies {
+		d.recordLoss(held)
+	}
+	if len(copies) > 0 {
+		d.store.SaveDamageRecord(d.record)
+	}
+	d.countFaults(filterCopies(copies, func(held *heldCopy) bool {
+		return !d.isDiscarded(held) && d.losses.isNewFault(held.batch.group.id, held.label.Transfer)
+	}))
+}
+
+func (d *diskHealth) recordLoss(held *heldCopy) {
+	d.record.LostTransfers = d.record.LostTransfers.Include(held.batch.group.id, held.label.Transfer)
+}
+
+func (d *diskHealth) recordReceipt(b *batch) { d.losses.recordReceipt(b.group.id, b.transfer) }
 
 // settleFault takes back the fault of a wiped copy that had become readable again.
 // Until then the peer keeps handing off, because only a handoff clears the damage in the copy's record.
-func (h *Holder) settleFault(wiped *heldCopy) {
-	if h.damage.counted[wiped] && wiped.damage == protocol.CodeOK {
-		h.addFaults(-1)
+func (d *diskHealth) settleFault(wiped *heldCopy) {
+	if d.counted[wiped] && wiped.condition == conditionIntact {
+		d.addFaults(-1)
 	}
-	delete(h.damage.counted, wiped)
+	delete(d.counted, wiped)
 }
 
-func (h *Holder) addFaults(count int) {
-	if count == 0 {
-		return
+func (d *diskHealth) getSavedSuspicions() []protocol.CopyRef { return d.record.SuspectedCopies }
+
+func (d *diskHealth) saveSuspicions(refs []protocol.CopyRef) {
+	if !slices.Equal(d.record.SuspectedCopies, refs) {
+		d.record.SuspectedCopies = refs
+		d.store.SaveDamageRecord(d.record)
 	}
-	record := &h.damage.record
-	record.FaultCount += count
-	h.store.SaveDamageRecord(*record)
-	h.announceDamage()
-	h.requestScheduling()
 }
 
-// ClearDamage lets the peer accept transfers until its disk causes new damage.
-func (h *Holder) ClearDamage() {
-	// A cleared copy that has not been read since the last restart is not yet in stateDamaged.
-	cleared := slices.DeleteFunc(slices.Clone(h.damage.record.ClearedCopies), func(ref protocol.CopyRef) bool {
-		held := h.findCopy(ref)
-		return held == nil || held.state == stateDamaged
+// updateLabelCount must follow each read of the labels.
+func (d *diskHealth) updateLabelCount() {
+	d.labelCount = d.store.GetDamagedLabelCount()
+	d.announceDamage()
+}
+
+// recordDiscard also keeps the absence of the copy from counting as a further fault. recordErasedLabels must follow.
+func (d *diskHealth) recordDiscard(held *heldCopy) {
+	d.discarded[held.label.GetRef()] = true
+	d.recordLoss(held)
+}
+
+func (d *diskHealth) isDiscarded(held *heldCopy) bool {
+	return held.isDamaged() && d.discarded[held.label.GetRef()]
+}
+
+// recordErasedLabels follows the volunteer's discard, which may have erased damaged labels.
+func (d *diskHealth) recordErasedLabels() {
+	remainingCount := d.store.GetDamagedLabelCount()
+	d.record.RecordErasedLabels(d.labelCount, remainingCount)
+	d.labelCount = remainingCount
+	d.publishRecord()
+}
+
+func (d *diskHealth) clearFaults(inventory *Inventory) {
+	// A cleared copy that has not been read since the last restart still counts as intact, and must stay cleared.
+	cleared := listCopies(inventory.batches, func(held *heldCopy) bool {
+		return held.isUnreadable() || !held.isDamaged() && slices.Contains(d.record.ClearedCopies, held.label.GetRef())
 	})
-	h.damage.record = DamageRecord{
-		ClearedCopies: append(cleared, getRefs(h.listUnreadableCopies())...), ClearedLabelCount: h.damage.labelCount,
-		LostTransfers: h.damage.record.LostTransfers,
-	}
-	h.damage.losses.isCleared = true
-	clear(h.damage.counted)
-	h.resumeRereads()
-	h.store.SaveDamageRecord(h.damage.record)
-	h.announceDamage()
+	d.record = DamageRecord{ClearedCopies: getRefs(cleared), ClearedLabelCount: d.labelCount, LostTransfers: d.record.LostTransfers}
+	d.losses.isCleared = true
+	clear(d.counted)
+	d.publishRecord()
 }

@@ -37,6 +37,13 @@ type lossFilter struct {
 	isCleared bool
 }
 
+func newLossFilter(record DamageRecord, damagedLabelCount int) lossFilter {
+	return lossFilter{
+		earlierLosses: record.LostTransfers, firstReceived: map[protocol.GroupID]protocol.TransferID{},
+		isCleared: damagedLabelCount > 0 && damagedLabelCount <= record.ClearedLabelCount, // Those labels explain the losses.
+	}
+}
+
 func (f *lossFilter) recordReceipt(group protocol.GroupID, transfer protocol.TransferID) {
 	if first, found := f.firstReceived[group]; !found || transfer < first {
 		f.firstReceived[group] = transfer
@@ -46,25 +53,4 @@ func (f *lossFilter) recordReceipt(group protocol.GroupID, transfer protocol.Tra
 func (f *lossFilter) isNewFault(group protocol.GroupID, transfer protocol.TransferID) bool {
 	first, hasReceived := f.firstReceived[group]
 	return !f.isCleared && transfer > f.earlierLosses[group] && (!hasReceived || transfer < first)
-}
-
-// recordLostCopies takes copies of a group whose damage the group has just answered.
-func (h *Holder) recordLostCopies(id protocol.GroupID, copies []*heldCopy) {
-	d, faultCount := &h.damage, 0
-	previousLimit := d.record.LostTransfers[id]
-	for _, held := range copies {
-		if !held.isAbsent || !held.isReported {
-			continue
-		}
-		d.record.LostTransfers = d.record.LostTransfers.Include(id, held.label.Transfer)
-		if !d.counted[held] && !d.discarded[held.label.GetRef()] && d.losses.isNewFault(id, held.label.Transfer) {
-			d.counted[held] = true
-			faultCount++
-		}
-	}
-	if faultCount > 0 {
-		h.addFaults(faultCount)
-	} else if d.record.LostTransfers[id] != previousLimit {
-		h.store.SaveDamageRecord(d.record)
-	}
 }

@@ -6,39 +6,40 @@ import (
 	"custody/internal/protocol"
 )
 
-// maxPaddingStreamCount bounds the streams of padding that a peer receives at a time.
+// maxPaddingStreamCount bounds the streams of padding that a peer receives at a time, and with them its buffers.
 const maxPaddingStreamCount = 32
 
 // sendPadding implements bandwidth.Config.SendPadding. It prefers other failure domains, whose paths include the uplink.
-func (h *Holder) sendPadding(count int, size int64, done func(error)) (streams []bandwidth.Stream) {
-	self, _ := h.table.GetPeer(h.reactor.Self)
-	receivers := placement.ChoosePeers(h.reactor, h.table, protocol.Route{}, count, h.getPathFilter(), func(record protocol.PeerRecord) (penalty int) {
-		if record.Domain == self.Domain || record.Reachability.IsOutboundOnly || h.hasFailedStream(record.ID) {
+func (s *Sender) sendPadding(count int, size int64, done func(error)) (streams []bandwidth.Stream) {
+	self := s.getRecord()
+	receivers := placement.ChoosePeers(s.reactor, s.table, protocol.Route{}, count, s.hasDirectPath, func(record protocol.PeerRecord) (penalty int) {
+		if record.Domain == self.Domain || record.Reachability.IsOutboundOnly || s.results.hasFailed(record.ID) {
 			penalty++
 		}
 		return penalty
 	})
 	for _, receiver := range receivers {
 		outgoing := OutgoingStream{Receiver: receiver, Header: protocol.StreamHeader{PaddingSize: size}, OnLastByte: func() {}}
-		streams = append(streams, h.streamer.Send(outgoing, func(result SendResult) { done(result.Err) }))
+		streams = append(streams, s.streamer.Send(outgoing, func(result SendResult) { done(result.Err) }))
 	}
 	return streams
 }
 
 // discardPadding receives a stream with which another peer measures its uplink.
-func (h *Holder) discardPadding(caller protocol.Caller, header *protocol.StreamHeader, stream IncomingStream) {
+func (r *Receiver) discardPadding(caller protocol.Caller, header *protocol.StreamHeader, stream IncomingStream) {
 	switch {
 	case caller.Role != protocol.RolePeer || caller.IsRestricted():
 		stream.Finish(protocol.NewError(protocol.CodeDenied, "only a valid peer may send padding"))
 	case header.PaddingSize > protocol.MaxPaddingSize || len(header.Labels) > 0:
 		stream.Finish(protocol.NewError(protocol.CodeInvalid,
 			"padding has %d bytes and %d labels, expected at most %d and 0", header.PaddingSize, len(header.Labels), protocol.MaxPaddingSize))
-	case h.admission.paddingStreamCount == maxPaddingStreamCount:
-		stream.Finish(protocol.NewError(protocol.CodeOverloaded, "peer %s is receiving %d streams of padding", h.reactor.Self, maxPaddingStreamCount))
+	case r.paddingStreamCount == maxPaddingStreamCount:
+		stream.Finish(protocol.NewError(protocol.CodeOverloaded, "peer %s is receiving %d streams of padding", r.reactor.Self, maxPaddingStreamCount))
 	default:
-		h.admission.paddingStreamCount++
+		r.paddingStreamCount++
 		stream.ReceiveBytes(func(_ []protocol.Label, err error) {
-			if h.admission.paddingStreamCount--; err != nil {
+			r.paddingStreamCount--
+			if err != nil {
 				stream.Finish(protocol.ConvertError(err))
 			} else {
 				stream.Finish(&protocol.Outcome{})

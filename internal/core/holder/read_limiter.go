@@ -99,10 +99,12 @@ func (l *readLimiter) admitBody(object protocol.ObjectID, length, readRate int64
 	l.total += weight
 	l.byObject[object] += weight
 	return func() {
-		if l.total -= weight; length > smallReadSize {
+		l.total -= weight
+		l.byObject[object] -= weight
+		if length > smallReadSize {
 			l.releaseSlot(slotLargeBody)
 		}
-		if l.byObject[object] -= weight; l.byObject[object] == 0 {
+		if l.byObject[object] == 0 {
 			delete(l.byObject, object)
 		}
 	}, nil

@@ -3,6 +3,7 @@ package holder
 import (
 	"time"
 
+	"custody/internal/core/bandwidth"
 	"custody/internal/protocol"
 )
 
@@ -43,9 +44,15 @@ type ReadCounters struct {
 	ServedCount, ServedByteCount, RefusedCount uint64
 }
 
-// ReadServer admits the requests of readers, and decides on each answer.
+// ReadServer admits the requests of readers, and decides on each answer. No byte leaves without a majority's confirmation for that request.
 type ReadServer struct {
-	holder      *Holder
+	*localPeer
+	inventory *Inventory
+	policy    *batchPolicy
+	scrubber  *Scrubber
+	link      *bandwidth.Link
+	streamer  Streamer
+
 	counters    ReadCounters
 	announced   map[protocol.ReadAnnouncement]*announcedRead
 	limiter     readLimiter
@@ -62,8 +69,12 @@ type confirmation struct {
 
 // NewReadServer returns the server of the copies of h.
 func NewReadServer(h *Holder) *ReadServer {
-	h.keepWitnessesConnected()
-	return &ReadServer{holder: h, announced: map[protocol.ReadAnnouncement]*announcedRead{}}
+	s := &ReadServer{
+		localPeer: h.peer, inventory: h.Inventory, policy: h.policy, scrubber: h.Scrubber, link: h.link, streamer: h.sender.streamer,
+		announced: map[protocol.ReadAnnouncement]*announcedRead{},
+	}
+	s.keepWitnessesConnected()
+	return s
 }
 
 // GetCounters returns the counts since the start.
@@ -111,9 +122,10 @@ func (s *ReadServer) ServeReadBatch(request *protocol.ReadBatchRequest, respond 
 		return nil
 	}
 	for index, object := range request.Objects {
-		s.confirmObject(object, nil, func(confirmed confirmation) {
+		s.confirmRead(object, nil, func(confirmed confirmation) {
 			confirmations[index] = confirmed
-			if remainingCount--; remainingCount == 0 {
+			remainingCount--
+			if remainingCount == 0 {
 				answerFrom(0)
 			}
 		})
@@ -121,18 +133,12 @@ func (s *ReadServer) ServeReadBatch(request *protocol.ReadBatchRequest, respond 
 	return nil
 }
 
-func (s *ReadServer) confirmObject(object protocol.ObjectID, announced *announcedRead, done func(confirmation)) {
-	s.holder.confirmRead(object, announced, func(location protocol.Location, label protocol.Label, err error) {
-		done(confirmation{location, label.Size, s.holder.GetRemainingHoldDuration(location.Copy), err})
-	})
-}
-
 func (s *ReadServer) confirmAndAnswer(request *protocol.ReadRequest, retryLimit int, respond ReadResponder, done func(ReadDelivery)) {
 	answer := func(confirmed confirmation) { s.answerRead(request, confirmed, retryLimit, respond, done) }
 	if request.KeptVersion != 0 {
-		s.holder.confirmKeptRead(request, answer)
+		s.confirmKeptRead(request, answer)
 	} else {
-		s.confirmObject(request.Object, s.takeAnnouncedRead(request), answer)
+		s.confirmRead(request.Object, s.takeAnnouncedRead(request), answer)
 	}
 }
 
@@ -141,7 +147,7 @@ func (s *ReadServer) answerRead(request *protocol.ReadRequest, confirmed confirm
 	switch {
 	case confirmed.err != nil:
 		s.refuseRead(confirmed.err, respond, done)
-	case confirmed.location.Holder != s.holder.reactor.Self:
+	case confirmed.location.Holder != s.reactor.Self:
 		respond(ReadAnswer{Header: &protocol.ReadHeader{Location: confirmed.location}}, done)
 	default:
 		s.sendCopy(request, confirmed, respond, func(delivery ReadDelivery) {
@@ -173,10 +179,9 @@ func (s *ReadServer) sendCopy(request *protocol.ReadRequest, confirmed confirmat
 		releaseBody()
 		s.counters.ServedByteCount += uint64(delivery.ByteCount)
 		if code := protocol.GetCode(delivery.CopyErr); code == protocol.CodeMissing || code == protocol.CodeCorrupt {
-			group := request.Object.GetGroup(s.holder.table.GetArchive().GroupCount)
-			s.holder.ReportDamage(group, code, []protocol.CopyRef{confirmed.location.Copy})
+			s.scrubber.ReportDamage(code, confirmed.location.Copy)
 		} else if code == protocol.CodeOK && length > 0 {
-			s.holder.handleServedCopy(confirmed.location.Copy, length == confirmed.size)
+			s.scrubber.handleServedCopy(confirmed.location.Copy, length == confirmed.size)
 		}
 		done(delivery)
 	})
@@ -184,12 +189,13 @@ func (s *ReadServer) sendCopy(request *protocol.ReadRequest, confirmed confirmat
 
 // measureUsage tells the limiter the served rate of each usagePeriod, for as long as it has bodies.
 func (s *ReadServer) measureUsage() {
-	start := s.holder.streamer.GetByteCounts()
+	start := s.streamer.GetByteCounts()
 	s.isMeasuring = true
-	s.holder.reactor.RunAfter(usagePeriod, func() {
-		end := s.holder.streamer.GetByteCounts()
+	s.reactor.RunAfter(usagePeriod, func() {
+		end := s.streamer.GetByteCounts()
 		s.limiter.endPeriod(int64(float64(end.Served-end.Relayed-start.Served+start.Relayed) / usagePeriod.Seconds()))
-		if s.isMeasuring = false; s.limiter.total > 0 {
+		s.isMeasuring = false
+		if s.limiter.total > 0 {
 			s.measureUsage()
 		}
 	})
@@ -201,7 +207,7 @@ func (s *ReadServer) refuseRead(cause error, respond ReadResponder, done func(Re
 }
 
 // GetRate returns the bytes per second that reads may use now, or 0 for no limit.
-func (s *ReadServer) GetRate() int64 { return s.holder.link.GetReadRate() }
+func (s *ReadServer) GetRate() int64 { return s.link.GetReadRate() }
 
 func clampRange(request *protocol.ReadRequest, size int64) (offset, length int64) {
 	offset = min(max(request.Offset, 0), size)

@@ -6,102 +6,185 @@ import (
 	"time"
 
 	"custody/internal/core/reactor"
-	"custody/internal/core/retention"
-	"custody/internal/core/routing"
 	"custody/internal/protocol"
 )
 
 const (
-	// recheckInterval is the pause between checks of a copy whose outcome is undecided.
+	// recheckInterval is the pause between checks of a copy whose outcome is undecided, or whose wipe has failed. A duplicate may exist meanwhile.
 	recheckInterval = time.Second
-	// sweepInterval is the pause between checks of every copy, which finds those whose notice was lost.
+	// quarantineCheckInterval is that pause for a copy that can be neither sent nor wiped, which may last for days.
+	quarantineCheckInterval = 10 * time.Second
+	// sweepInterval is the pause between checks of every copy, which finds those whose notice was lost. It bounds the life of a deleted copy.
 	sweepInterval = 3 * time.Minute
-	// A handoff checks its copies too, so a sweep omits those that are due within maxUncheckedDuration.
-	maxUncheckedDuration = 10 * time.Minute
-	wipeRetryDelay       = time.Second
 )
 
-func (h *Holder) scheduleSweep() {
-	h.reactor.RunAfter(h.reactor.AddJitter(sweepInterval), func() {
-		for _, b := range h.inventory.batches {
-			if !h.isMovingSoon(b) {
-				h.requestCheck(b, 0)
-			}
-		}
-		h.verifyDamagedCopies()
-		h.scheduleSweep()
-	})
+// handoffPlanner is what the Reconciler needs of the Scheduler.
+type handoffPlanner interface {
+	requestScheduling()
+	expediteBatch(b *batch)
+	isHandoffDue(b *batch) bool
+	rescueCopies(spares []*heldCopy)
 }
 
-func (h *Holder) isMovingSoon(b *batch) bool {
-	remaining := b.deadline - h.reactor.GetNow()
-	return remaining > 0 && remaining <= maxUncheckedDuration && b.currentCount == len(b.copies) && h.maySend() && !h.table.GetSettings().RotationPaused
+// Reconciler asks the groups about the copies, and acts on their answers.
+//
+// A copy that is neither current nor being sent or wiped always has a check due, unless its damage is recorded or its Commit is in flight.
+// Each group has at most one such check in flight. A copy status of an earlier generation is never applied, because the router discards it.
+type Reconciler struct {
+	*localPeer
+	inventory *Inventory
+	store     Store
+	groups    *groupMonitor
+	scrubber  *Scrubber
+	disk      *diskHealth
+	space     *spaceGuard
+	planner   handoffPlanner
+
+	wipeHistory wipeHistory
+	wipes       wipeCounters
+}
+
+// batchCheck is the request for the statuses of one batch's copies.
+type batchCheck struct {
+	isNeeded bool
+	dueAt    reactor.Instant
+}
+
+// groupCheck serializes the checks of one group.
+type groupCheck struct {
+	timer     *reactor.Timer // Nil until the first check.
+	isRunning bool
+}
+
+func (c *groupCheck) stopTimer() {
+	if c.timer != nil {
+		c.timer.Stop()
+	}
 }
 
 // requestCheck makes the holder ask for the statuses of a batch's copies within delay.
-func (h *Holder) requestCheck(b *batch, delay time.Duration) {
-	if checkAt := h.reactor.GetNow() + delay; !b.needsCheck || checkAt < b.checkAt {
-		b.needsCheck, b.checkAt = true, checkAt
+func (r *Reconciler) requestCheck(b *batch, delay time.Duration) {
+	if dueAt := r.reactor.GetNow() + delay; !b.check.isNeeded || dueAt < b.check.dueAt {
+		b.check = batchCheck{isNeeded: true, dueAt: dueAt}
 	}
-	b.group.checkTimer.RunWithin(delay)
+	r.scheduleCheck(b.group, delay)
 }
 
-// checkCopies asks one group about the batches that need it. One check per group runs at a time.
-func (h *Holder) checkCopies(g *group) {
-	if g.isChecking || g.isBlocked || !slices.ContainsFunc(g.batches, (*batch).isCheckDue) {
+func (r *Reconciler) requestChecks(batches []*batch, delay time.Duration) {
+	for _, b := range batches {
+		r.requestCheck(b, delay)
+	}
+}
+
+// checkBatches requests a check of those batches that isIncluded accepts.
+func (r *Reconciler) checkBatches(batches []*batch, isIncluded func(*batch) bool) {
+	for _, b := range batches {
+		if isIncluded(b) {
+			r.requestCheck(b, 0)
+		}
+	}
+}
+
+func (r *Reconciler) scheduleCheck(g *group, delay time.Duration) {
+	if g.check.timer == nil {
+		g.check.timer = r.reactor.NewTimer(func() { r.checkCopies(g) })
+	}
+	g.check.timer.RunWithin(delay)
+}
+
+// checkCopies asks one group about the batches that need it.
+func (r *Reconciler) checkCopies(g *group) {
+	if g.check.isRunning || g.contact.isBlocked || !slices.ContainsFunc(g.batches, (*batch).isCheckDue) {
 		return
 	}
-	g.isChecking = true
-	h.enqueueGroupCall(g, func(done func()) { h.sendCheck(g, done) })
+	g.check.isRunning = true
+	r.groups.enqueueCall(g, func(done func()) { r.sendCheck(g, done) })
 }
 
-func (b *batch) isCheckDue() bool { return b.needsCheck && !b.isCommitting }
+func (b *batch) isCheckDue() bool { return b.check.isNeeded && b.arrival.phase == arrivalFinished }
 
-func (h *Holder) sendCheck(g *group, done func()) {
-	var copies []*heldCopy
-	// The earliest requests go first, so that copies which stay undecided cannot fill every check.
-	due := slices.DeleteFunc(slices.Clone(g.batches), func(b *batch) bool { return !b.isCheckDue() })
-	slices.SortStableFunc(due, func(left, right *batch) int { return cmp.Compare(left.checkAt, right.checkAt) })
+// takeDueCopies returns the copies for one check of batches, and ends the requests that it covers.
+// The earliest requests go first, so that copies which stay undecided cannot fill every check.
+func takeDueCopies(batches []*batch) (copies []*heldCopy) {
+	due := slices.DeleteFunc(slices.Clone(batches), func(b *batch) bool { return !b.isCheckDue() })
+	slices.SortStableFunc(due, func(left, right *batch) int { return cmp.Compare(left.check.dueAt, right.check.dueAt) })
 	for _, b := range due {
-		if len(copies)+len(b.copies) > protocol.MaxCopyRefCount {
-			continue
-		}
-		b.needsCheck = false
-		for _, held := range b.copies {
-			if !held.isObsolete() {
-				copies = append(copies, held)
-			}
+		if len(copies)+len(b.copies) <= protocol.MaxCopyRefCount {
+			b.check.isNeeded = false
+			copies = append(copies, filterCopies(b.copies, func(held *heldCopy) bool { return !held.isObsolete() })...)
 		}
 	}
+	return copies
+}
+
+func (r *Reconciler) sendCheck(g *group, done func()) {
+	copies := takeDueCopies(g.batches)
 	if len(copies) == 0 {
-		g.isChecking = false
+		g.check.isRunning = false
 		done()
 		return
 	}
-	h.requestCopyStatuses(g, h.newCheck(g, copies), copies, func(statuses []protocol.CopyStatus) {
-		g.isChecking = false
+	r.requestCopyStatuses(g, r.newCheck(g, copies), copies, func(reply *protocol.CopyStatuses) {
+		g.check.isRunning = false
 		done()
-		if statuses == nil {
+		if reply == nil {
 			return
 		}
 		for _, b := range g.batches {
-			if b.needsCheck {
-				g.checkTimer.RunWithin(max(b.checkAt-h.reactor.GetNow(), 0)) // It was requested during this check, or did not fit.
+			if b.check.isNeeded { // It was requested during this check, or did not fit.
+				r.scheduleCheck(g, max(b.check.dueAt-r.reactor.GetNow(), 0))
 			}
 		}
-		h.applyCopyStatuses(g, copies, statuses)
+		r.applyCopyStatuses(g, copies, reply)
 	})
 }
 
-func (h *Holder) newCheck(g *group, copies []*heldCopy) *protocol.CheckCopies {
-	query := &protocol.CheckCopies{Copies: getRefs(copies), Digests: h.getDigests(g, copies), Origins: getOrigins(copies)}
+func (r *Reconciler) newCheck(g *group, copies []*heldCopy) *protocol.CheckCopies {
+	query := &protocol.CheckCopies{Copies: getRefs(copies), Digests: r.getDigests(g, copies), Origins: getOrigins(copies)}
 	for index, held := range copies {
-		query.ConfirmsCurrent = query.ConfirmsCurrent || held.state == stateUnconfirmed
-		if held.wasCurrent && (held.isUnknown || held.state != stateSending) {
+		query.ConfirmsCurrent = query.ConfirmsCurrent || held.isUndecided()
+		if held.wasCurrent && (held.status == protocol.CopyStatusUnknown || held.phase != phaseSending) {
 			query.CommittedIndexes = append(query.CommittedIndexes, index)
 		}
 	}
 	return query
+}
+
+// hasInheritedVersion reports whether a version of copies precedes a known recovery. A revoked peer learns of one only from replies.
+func (r *Reconciler) hasInheritedVersion(g *group, copies []*heldCopy) bool {
+	generation := max(r.getGeneration(g.id), r.router.GetApplied(g.id).GetGeneration())
+	return slices.ContainsFunc(copies, func(held *heldCopy) bool { return protocol.Position(held.label.Version).GetGeneration() < generation })
+}
+
+func (r *Reconciler) getDigests(g *group, copies []*heldCopy) (digests protocol.CopyDigests) {
+	if r.hasInheritedVersion(g, copies) {
+		for _, held := range copies {
+			digests = append(digests, held.label.Digest)
+		}
+	}
+	return digests
+}
+
+// requestCopyStatuses sends a request whose reply is CopyStatuses. On failure it schedules a new check and passes nil to done.
+func (r *Reconciler) requestCopyStatuses(g *group, request protocol.Message, copies []*heldCopy, done func(*protocol.CopyStatuses)) {
+	hasDigests := r.hasInheritedVersion(g, copies)
+	callGroup(r.localPeer, g.id, request, queryTimeout, func(reply *protocol.CopyStatuses, err error) {
+		lacksDigests := !hasDigests && r.hasInheritedVersion(g, copies) // The peer has learnt of a recovery since.
+		r.groups.recordResult(g, err)
+		if err != nil || len(reply.CopyStatuses) != len(copies) || lacksDigests {
+			r.requestChecks(getBatches(copies), recheckInterval)
+			done(nil)
+			return
+		}
+		r.markForeignCopies(g, selectByIndex(copies, reply.ForeignIndexes))
+		for index, status := range reply.CopyStatuses {
+			if status == protocol.CopyStatusCurrent && !copies[index].isForeign {
+				copies[index].batch.advanceOrigin(reply.LastCommand)
+			}
+		}
+		r.withdrawDamageMarks(g, selectByIndex(copies, reply.MarkedIndexes), reply.MarkRevision)
+		done(reply)
+	})
 }
 
 // selectByIndex ignores an index that is out of range, because another peer has sent indexes.
@@ -115,239 +198,56 @@ func selectByIndex(copies []*heldCopy, indexes []int) (selected []*heldCopy) {
 }
 
 // markForeignCopies logs each foreign copy once.
-func (h *Holder) markForeignCopies(g *group, copies []*heldCopy) {
-	markedCount := 0
-	for _, held := range copies {
-		if !held.isForeign {
-			held.isForeign = true
-			markedCount++
-		}
+func (r *Reconciler) markForeignCopies(g *group, copies []*heldCopy) {
+	unmarked := filterCopies(copies, func(held *heldCopy) bool { return !held.isForeign })
+	for _, held := range unmarked {
+		held.isForeign = true
 	}
-	if markedCount > 0 {
-		h.reactor.Logger.Error("a group has no entry for copies on this peer, so its witnesses may have been restored: "+
-			"keep the peer running, and ask the administrator to recover the group", "group", g.id, "copy_count", markedCount)
+	if len(unmarked) > 0 {
+		r.reactor.Logger.Error("a group has no entry for copies on this peer, so its witnesses may have been restored: "+
+			"keep the peer running, and ask the administrator to recover the group", "group", g.id, "copy_count", len(unmarked))
 	}
 }
 
-// hasInheritedVersion reports whether a version of copies precedes a known recovery. A revoked peer learns of one only from replies.
-func (h *Holder) hasInheritedVersion(g *group, copies []*heldCopy) bool {
-	generation := max(h.table.GetRoute(g.id).Position, h.router.GetApplied(g.id)).GetGeneration()
-	return slices.ContainsFunc(copies, func(held *heldCopy) bool { return protocol.Position(held.label.Version).GetGeneration() < generation })
-}
-
-func (h *Holder) getDigests(g *group, copies []*heldCopy) (digests protocol.CopyDigests) {
-	if h.hasInheritedVersion(g, copies) {
-		for _, held := range copies {
-			digests = append(digests, held.label.Digest)
-		}
-	}
-	return digests
-}
-
-// requestCopyStatuses sends a request whose reply is CopyStatuses. On failure it schedules a new check and passes nil to done.
-func (h *Holder) requestCopyStatuses(g *group, request protocol.Message, copies []*heldCopy, done func([]protocol.CopyStatus)) {
-	hasDigests := h.hasInheritedVersion(g, copies)
-	routing.Call(h.router, g.id, request, h.router.ScaleTimeout(g.id, queryTimeout), func(reply *protocol.CopyStatuses, err error) {
-		lacksDigests := !hasDigests && h.hasInheritedVersion(g, copies) // The peer has learnt of a recovery since.
-		h.recordGroupResult(g, err)
-		if err == nil && len(reply.CopyStatuses) == len(copies) && !lacksDigests {
-			h.markForeignCopies(g, selectByIndex(copies, reply.ForeignIndexes))
-			for index, status := range reply.CopyStatuses {
-				copies[index].isMarked = false
-				if status == protocol.CopyStatusCurrent && !copies[index].isForeign {
-					copies[index].batch.advanceOrigin(reply.LastCommand)
-				}
-			}
-			marked := selectByIndex(copies, reply.MarkedIndexes)
-			for _, held := range marked {
-				held.isMarked = true
-			}
-			h.withdrawDamageMarks(g, marked, reply.MarkRevision)
-			done(reply.CopyStatuses)
-			return
-		}
-		for _, b := range getBatches(copies) {
-			h.requestCheck(b, recheckInterval)
-		}
-		done(nil)
-	})
-}
-
-// applyCopyStatuses carries out retention.DecideCopyAction for each copy. Apart from DiscardDamaged, no other code wipes one.
-func (h *Holder) applyCopyStatuses(g *group, copies []*heldCopy, statuses []protocol.CopyStatus) {
-	var obsolete, undecided, pending, unreported, unrecoverable, spares, retained []*heldCopy
-	generation := h.table.GetRoute(g.id).Position.GetGeneration()
-	isEvacuating, isRevoked := h.isEvacuating(), h.table.IsRevoked(h.reactor.Self)
-	for index, held := range copies {
-		if held.isObsolete() {
-			continue
-		}
-		action, _ := retention.DecideCopyAction(retention.CopyFacts{
-			Status: statuses[index], IsMarkedDamaged: held.isMarked, IsDamaged: held.state == stateDamaged, IsAbsent: held.isAbsent,
-			IsInherited: protocol.Position(held.label.Version).GetGeneration() < generation, IsEvacuating: isEvacuating, IsRevoked: isRevoked,
-		})
-		held.isUnknown, held.isSpare = statuses[index] == protocol.CopyStatusUnknown, action == retention.ActionRescue
-		held.isRetained = held.isRetained && held.state == stateDamaged
-		switch action {
-		case retention.ActionWipe:
-			obsolete = append(obsolete, held)
-			h.wipeHistory.addCopy(obsoleteCopy{held.label.GetRef(), generation}, h.reactor.GetNow())
-		case retention.ActionHold, retention.ActionAwaitHandoff:
-			// If another check is already requested, this copy status may predate the end of a handoff.
-			if held.state == stateUnconfirmed && !held.batch.needsCheck {
-				held.setState(stateCurrent)
-				held.sentAt = 0
-			}
-			if held.state == stateDamaged && (!held.isReported || held.isRetained) {
-				held.isReported, held.isRetained = false, false
-				unreported = append(unreported, held)
-			}
-			if action == retention.ActionAwaitHandoff && held.state != stateSending {
-				undecided = append(undecided, held)
-			}
-		case retention.ActionEndTransfer:
-			pending, undecided = append(pending, held), append(undecided, held)
-		case retention.ActionRescue, retention.ActionAwaitAdoption, retention.ActionQuarantine:
-			if held.state == stateDamaged && !held.hasSentDamage && statuses[index] == protocol.CopyStatusOrphaned {
-				unreported = append(unreported, held)
-			}
-			switch {
-			case held.isAbsent:
-				unrecoverable = append(unrecoverable, held)
-			case held.state == stateSending:
-			case held.state == stateDamaged || action == retention.ActionQuarantine && !h.isHandoffDue(held.batch):
-				h.retainCopy(held)
-				retained = append(retained, held)
-			case action == retention.ActionRescue || h.isHandoffDue(held.batch):
-				spares, undecided = append(spares, held), append(undecided, held)
-			default:
-				undecided = append(undecided, held)
-			}
-		default:
-			undecided = append(undecided, held)
-		}
-	}
-	for _, b := range getBatches(undecided) {
-		h.requestCheck(b, recheckInterval)
-	}
-	for _, b := range getBatches(retained) {
-		h.requestCheck(b, retainedCheckInterval)
-	}
-	for _, b := range getBatches(pending) {
-		h.endPendingTransfer(b)
-	}
-	h.removeCopies(unrecoverable)
-	h.wipeCopies(g.id, obsolete)
-	h.sendDamageReports(g, unreported)
-	h.rescueCopies(g, spares)
-	h.requestScheduling()
-}
-
-// isCommittableStore reports whether the batch arrived by a store whose keys may all be durable.
-func (b *batch) isCommittableStore() bool {
-	return !b.hasFailedWrite && slices.ContainsFunc(b.copies, func(held *heldCopy) bool { return held.label.Version == protocol.Version(b.transfer) })
-}
-
-// endPendingTransfer decides a transfer whose Commit was lost or never sent. Only a later copy status tells the outcome.
-//
-// Restored witnesses may also have lost a Commit that they had acknowledged. A handoff is aborted nevertheless, because
-// the leader then verifies the sender's copy. A store has no other copy, so it is committed: its client either has
-// the acknowledgement or has been told that the outcome is unknown, and a commit is right in both cases.
-func (h *Holder) endPendingTransfer(b *batch) {
-	undamaged := slices.DeleteFunc(slices.Clone(b.copies), func(held *heldCopy) bool { return held.state == stateDamaged || held.isObsolete() })
-	if !b.isCommittableStore() || len(undamaged) == 0 {
-		h.abortTransfer(b.group.id, b.transfer, func() {})
+// withdrawDamageMarks has the group clear the marks of those copies that are intact. The next check repeats it, because a marked copy stays undecided.
+func (r *Reconciler) withdrawDamageMarks(g *group, marked []*heldCopy, markRevision uint64) {
+	if markRevision == 0 {
 		return
 	}
-	// A restart may have interrupted the read-back. The next check finds its result.
-	if len(h.selectVerifiedCopies(b.group.id, undamaged)) < len(undamaged) {
-		return
-	}
-	commit := &protocol.Commit{Transfer: b.transfer}
-	for _, held := range undamaged {
-		commit.Objects = append(commit.Objects, protocol.VerifiedObject{Object: held.label.Object, Digest: held.label.Digest})
-	}
-	routing.Call(h.router, b.group.id, commit, h.router.ScaleTimeout(b.group.id, commandTimeout), func(*protocol.Outcome, error) {})
-}
-
-func (h *Holder) wipeCopies(id protocol.GroupID, copies []*heldCopy) {
-	if len(copies) == 0 {
-		return
-	}
-	for _, held := range copies {
-		held.setState(stateWiping)
-	}
-	h.store.Wipe(id, getRefs(copies), func(err error) {
-		if err != nil {
-			h.reactor.Logger.Error("wipe failed", "group", id, "copy_count", len(copies), "error", err)
-			h.reopenCopies(copies)
-			return
-		}
-		h.recordWipes(copies)
-		h.removeCopies(copies)
-	})
-}
-
-// reopenCopies asks again about copies whose wipe failed. A copy status is final only within its
-// generation, and a recovery may adopt any copy that is still on the disk.
-func (h *Holder) reopenCopies(copies []*heldCopy) {
-	for _, held := range copies {
-		if held.damage == protocol.CodeOK {
-			held.setState(stateUnconfirmed)
-		} else {
-			held.setState(stateDamaged)
-		}
-	}
-	for _, b := range getBatches(copies) {
-		h.requestCheck(b, wipeRetryDelay)
+	if verified := r.scrubber.selectVerifiedCopies(marked); len(verified) > 0 {
+		withdrawal := &protocol.ReportDamage{Copies: getRefs(verified), Digests: r.getDigests(g, verified), MarkRevision: markRevision}
+		callGroup(r.localPeer, g.id, withdrawal, queryTimeout, func(*protocol.CopyStatuses, error) {})
 	}
 }
 
 // FenceGroup adds the route of a recovering group to the directory, after which the router discards the copy statuses
 // of earlier generations. It returns the copies whose wipe has already begun, which the group must not adopt.
-func (h *Holder) FenceGroup(route protocol.Route) (wiping []protocol.CopyRef) {
-	h.table.MergeRoute(route)
-	if g := h.inventory.groups[route.Group]; g != nil {
-		for _, b := range g.batches {
-			for _, held := range b.copies {
-				if held.isObsolete() {
-					wiping = append(wiping, held.label.GetRef())
-				} else if held.state == stateDamaged {
-					// An adoption clears the damage in the record.
-					held.isReported, held.hasSentDamage = false, false
-					h.requestCheck(b, 0)
-				}
-			}
-		}
+func (r *Reconciler) FenceGroup(route protocol.Route) (wiping []protocol.CopyRef) {
+	r.table.Routes.MergeRoute(route)
+	batches := r.inventory.getGroupBatches(route.Group)
+	for _, held := range listCopies(batches, (*heldCopy).isDamaged) {
+		held.condition = min(held.condition, conditionDamaged) // An adoption clears the damage in the record.
+		r.requestCheck(held.batch, 0)
 	}
-	return wiping
+	return getRefs(listCopies(batches, (*heldCopy).isObsolete))
 }
 
-// IsWritingFencedCopies reports whether copies from a generation before that of fence may still appear on the disk.
-func (h *Holder) IsWritingFencedCopies(fence protocol.Route) bool {
-	g := h.inventory.groups[fence.Group]
-	return g != nil && slices.ContainsFunc(g.batches, func(b *batch) bool {
-		return b.isWritingKeys && protocol.Position(b.transfer).GetGeneration() < fence.Position.GetGeneration()
-	})
-}
-
-func (h *Holder) handleRecheck(request reactor.Request, notice *protocol.Recheck) {
-	if notice.ForwardTo != 0 && h.isWitness(notice.Group) && h.table.GetRoute(notice.Group).HasPeer(request.Caller.ID) {
-		h.reactor.Notify(notice.ForwardTo, &protocol.Recheck{Group: notice.Group, ChecksAll: true})
+func (r *Reconciler) handleRecheck(request reactor.Request, notice *protocol.Recheck) {
+	isFromWitness := r.table.Routes.GetRoute(notice.Group).HasPeer(request.Caller.ID)
+	if isFromWitness && notice.ForwardTo != 0 && r.isWitness(notice.Group) {
+		r.reactor.Notify(notice.ForwardTo, &protocol.Recheck{Group: notice.Group, ChecksAll: true})
 	}
-	if g := h.inventory.groups[notice.Group]; g != nil && notice.ChecksAll && h.table.GetRoute(notice.Group).HasPeer(request.Caller.ID) {
-		for _, b := range g.batches {
-			h.requestCheck(b, 0)
-		}
+	if isFromWitness && notice.ChecksAll {
+		r.requestChecks(r.inventory.getGroupBatches(notice.Group), 0)
 	}
 	heldCount := 0
 	for _, ref := range notice.Copies {
-		if held := h.inventory.findCopy(notice.Group, ref); held != nil {
-			// A retained copy may stay for good, which must not keep the wipes of the others unconfirmed.
-			if !held.isRetained {
+		if held := r.inventory.findGroupCopy(notice.Group, ref); held != nil {
+			// A quarantined copy may stay for good, which must not keep the wipes of the others unconfirmed.
+			if held.phase != phaseQuarantined {
 				heldCount++
 			}
-			h.requestCheck(held.batch, 0)
+			r.requestCheck(held.batch, 0)
 		}
 	}
 	if heldCount > 0 {
@@ -355,4 +255,37 @@ func (h *Holder) handleRecheck(request reactor.Request, notice *protocol.Recheck
 	} else {
 		request.Reply(&protocol.Done{})
 	}
+}
+
+func (r *Reconciler) handleCopyNotification(request reactor.Request, notification *protocol.CopyNotification) {
+	id, refs := notification.Group, notification.Copies
+	if !r.table.Routes.GetRoute(id).HasPeer(request.Caller.ID) {
+		request.Reply(protocol.NewError(protocol.CodeDenied, "peer %s is not a known witness of group %d", request.Caller.ID, id))
+		return
+	}
+	if len(refs) > protocol.MaxCopyRefCount {
+		request.Reply(protocol.NewError(protocol.CodeInvalid, "notification names %d copies, expected at most %d", len(refs), protocol.MaxCopyRefCount))
+		return
+	}
+	if !notification.IsOverdue && !notification.RequestsVerification {
+		r.space.recordNotification(id)
+	}
+	var found []*heldCopy
+	for _, ref := range refs {
+		if held := r.inventory.findGroupCopy(id, ref); held != nil {
+			found = append(found, held)
+			if notification.IsOverdue {
+				r.planner.expediteBatch(held.batch)
+			}
+		} else if !r.wipeHistory.hasCopy(obsoleteCopy{ref, r.getGeneration(id)}, r.reactor.GetNow()) {
+			r.scrubber.addAbsentCopy(id, ref)
+		}
+	}
+	if notification.RequestsVerification {
+		if count := len(r.scrubber.selectVerifiedCopies(found)); count < len(refs) {
+			request.Reply(protocol.NewError(protocol.CodeOverloaded, "%d of %d copies are verified", count, len(refs)))
+			return
+		}
+	}
+	request.Reply(&protocol.Done{})
 }

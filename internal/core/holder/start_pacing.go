@@ -3,6 +3,8 @@ package holder
 import (
 	"time"
 
+	"custody/internal/core/bandwidth"
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
@@ -26,52 +28,68 @@ const (
 	minPacedLoad = 3333
 )
 
-// getPacingPeriod returns the time over which the holder spreads a fair load, or 0 if it need not.
-func (h *Holder) getPacingPeriod() time.Duration {
+// urgencyCause is the most urgent reason for which copies leave the peer.
+type urgencyCause uint8
+
+const (
+	causeRotation urgencyCause = iota
+	causeEvacuation
+	causeAlert
+	causeDanger // The volunteer has reported it.
+)
+
+var urgencies = [...]bandwidth.Urgency{
+	causeRotation: bandwidth.UrgencyRotation, causeEvacuation: bandwidth.UrgencyEvacuation,
+	causeAlert: bandwidth.UrgencyDanger, causeDanger: bandwidth.UrgencyDanger,
+}
+
+// startPacer spreads the starts of handoffs while replies are slow.
+type startPacer struct {
+	// The last handoff started at lastStartAt, with lastLoadShare of pacedLoad, the peak object count since pacing began.
+	lastStartAt   reactor.Instant
+	lastLoadShare float64
+	pacedLoad     int
+	usualLatency  time.Duration // Of replies, when the evacuation began.
+	wasEvacuating bool
+}
+
+func (p *startPacer) trackLatency(cause urgencyCause, latency time.Duration) {
+	if cause == causeRotation || !p.wasEvacuating {
+		p.usualLatency, p.wasEvacuating = latency, cause != causeRotation
+	}
+}
+
+// getPeriod returns the time over which the holder spreads a fair load, or 0 if it need not.
+func (p *startPacer) getPeriod(cause urgencyCause, latency time.Duration) time.Duration {
 	// A path that was slow before an evacuation is no sign that the evacuation saturates anything. An idle holder has
 	// few samples, so the error of usualLatency grows with it.
-	latency := h.reactor.GetLatency()
-	period := max(evacuationGain*(latency-max(toleratedLatency, h.scheduler.usualLatency*3/2)), minEvacuationPeriod)
-	switch self, _ := h.table.GetPeer(h.reactor.Self); {
-	case self.State == protocol.PeerDanger:
+	period := max(evacuationGain*(latency-max(toleratedLatency, p.usualLatency*3/2)), minEvacuationPeriod)
+	switch cause {
+	case causeDanger:
 		return 0
-	case h.table.IsAlerted(h.reactor.Self):
+	case causeAlert:
 		return min(period, maxAlertPeriod)
-	case h.isEvacuating():
+	case causeEvacuation:
 		return min(period, maxEvacuationPeriod)
 	default:
 		return min(rotationGain*max(latency-toleratedLatency, 0), maxRotationPeriod)
 	}
 }
 
-// getPacingInterval returns the least time from the start of the last handoff to that of the next.
-func (h *Holder) getPacingInterval() time.Duration {
-	return time.Duration(h.scheduler.lastLoadShare * float64(h.getPacingPeriod()))
+// getInterval returns the least time from the start of the last handoff to that of the next.
+func (p *startPacer) getInterval(period time.Duration) time.Duration {
+	return time.Duration(p.lastLoadShare * float64(period))
 }
 
-// recordHandoffStart takes a handoff of objectCount objects.
-func (h *Holder) recordHandoffStart(objectCount int) {
-	s := &h.scheduler
-	if h.getPacingPeriod() == 0 {
-		s.pacedLoad = 0
+func (p *startPacer) getNextStart(period time.Duration) reactor.Instant {
+	return p.lastStartAt + p.getInterval(period)
+}
+
+// recordStart takes a handoff of objectCount of the peer's heldCount objects.
+func (p *startPacer) recordStart(now reactor.Instant, period time.Duration, objectCount, heldCount int) {
+	if period == 0 {
+		p.pacedLoad = 0
 	}
-	s.pacedLoad = max(s.pacedLoad, h.inventory.copyCount, minPacedLoad)
-	s.lastStartAt, s.lastLoadShare = h.reactor.GetNow(), float64(objectCount)/float64(s.pacedLoad)
-}
-
-// isPacingDue reports whether the next handoff may start. Otherwise it schedules that start.
-func (h *Holder) isPacingDue() bool {
-	s := &h.scheduler
-	delay := s.lastStartAt + h.getPacingInterval() - h.reactor.GetNow()
-	if delay > 0 {
-		s.timer.RunWithin(delay)
-	}
-	return delay <= 0
-}
-
-// isMoreCongested reports whether this peer's replies are slow, and much slower than a sender's. Such a peer
-// counts as behind, so that load leaves a saturated machine. Where all peers are slow, none does.
-func (h *Holder) isMoreCongested(senderLatency time.Duration) bool {
-	const minRatio = 3
-	return senderLatency > 0 && h.reactor.IsCongested() && h.reactor.GetLatency() > minRatio*senderLatency
+	p.pacedLoad = max(p.pacedLoad, heldCount, minPacedLoad)
+	p.lastStartAt, p.lastLoadShare = now, float64(objectCount)/float64(p.pacedLoad)
 }

@@ -1,10 +1,19 @@
 package holder
 
 import (
+	"slices"
 	"time"
 
 	"custody/internal/core/bandwidth"
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
+)
+
+// A cause of failed handoffs is logged as a warning when it occurs for the recurringFailureCount-th time within failurePeriod.
+// Fewer failures are normal under churn.
+const (
+	recurringFailureCount = 5
+	failurePeriod         = 5 * time.Minute
 )
 
 // Status describes a holder. The uint64 fields are cumulative since the peer started.
@@ -51,105 +60,86 @@ type CompletedHandoff struct {
 
 // GetStatus returns the current figures. Its cost is linear in the number of copies that are not ready for a handoff.
 func (h *Holder) GetStatus() Status {
-	status, now := h.counters, h.reactor.GetNow()
-	status.CopyCount, status.ByteCount = h.inventory.copyCount, h.inventory.byteCount
-	status.ActiveHandoffCount, status.BlockedGroupCount = h.link.GetTransferCount(), h.countBlockedGroups()
-	status.UploadRate, status.DownloadRate, status.HandoffPace = h.link.GetEstimate().Uplink, h.link.GetDownlink(), h.link.GetPace()
-	status.UplinkLimit = h.link.GetUplink()
-	status.DamagedLabelCount = h.damage.labelCount
-	for _, b := range h.inventory.batches {
-		status.OldestHoldDuration = max(status.OldestHoldDuration, now-b.acquiredAt)
-		if h.isOverdue(b) {
-			status.OverdueCount += b.currentCount
-		} else if h.exceedsHoldDuration(b) {
-			status.BlockedOverdueCount += b.currentCount
+	wipes := &h.Reconciler.wipes
+	status := Status{
+		CopyCount: h.Inventory.copyCount, ByteCount: h.Inventory.byteCount, DamagedLabelCount: h.disk.getDamagedLabelCount(),
+		ActiveHandoffCount: h.link.GetTransferCount(), LacksReceiver: h.sender.lacksReceiver,
+		UploadRate: h.link.GetEstimate().Uplink, DownloadRate: h.link.GetDownlink(), HandoffPace: h.link.GetPace(), UplinkLimit: h.link.GetUplink(),
+		SentCount: wipes.sentCount, SentByteCount: wipes.sentByteCount, WipedCount: wipes.wipedCount, ReceivedCount: h.Receiver.receivedCount,
+		FailureCounts: h.sender.failures.totalCounts,
+	}
+	for _, count := range status.FailureCounts {
+		status.FailedHandoffCount += count
+	}
+	for _, g := range h.Inventory.groups {
+		if g.contact.isBlocked {
+			status.BlockedGroupCount++
 		}
-		if b.currentCount == len(b.copies) {
-			continue
-		}
-		for _, held := range b.copies {
-			switch {
-			case held.state == stateSending && h.isOverdue(b):
-				status.OverdueCount++
-			case held.state == stateSending && h.exceedsHoldDuration(b):
-				status.BlockedOverdueCount++
-			case held.state == stateUnconfirmed:
-				status.UnconfirmedCount++
-			case held.state == stateDamaged && !h.damage.suspected[held] && (held.isReported || b.group.isBlocked || !h.maySend()):
-				status.Damaged = append(status.Damaged, DamagedCopy{held.label.GetRef(), held.damage})
-			}
-			if held.isAbsent {
-				status.CopyCount++
-			}
-		}
+	}
+	for _, b := range h.Inventory.batches {
+		status.OldestHoldDuration = max(status.OldestHoldDuration, h.peer.reactor.GetNow()-b.hold.acquiredAt)
+		status.addBatch(b, h.policy.isHeldTooLong(b), h.peer.maySend())
 	}
 	return status
 }
 
-func (h *Holder) isOverdue(b *batch) bool { return !b.group.isBlocked && h.exceedsHoldDuration(b) }
-
-// exceedsHoldDuration ignores the time before the end of a pause. The time before a restart counts, so that restarts hide no stalled copy.
-func (h *Holder) exceedsHoldDuration(b *batch) bool {
-	isMovable := !h.table.GetSettings().RotationPaused && h.maySend()
-	return isMovable && h.reactor.GetNow()-max(b.acquiredAt, h.scheduler.resumedAt) > h.scheduler.epoch+protocol.GracePeriod
+func (s *Status) addBatch(b *batch, isHeldTooLong, maySend bool) {
+	movableCount, isBlocked := b.currentCount, b.group.contact.isBlocked
+	for index := 0; b.currentCount < len(b.copies) && index < len(b.copies); index++ {
+		held := b.copies[index]
+		// Damage is listed once the group knows of it, or cannot be told.
+		isListed := held.condition == conditionRecorded || held.phase == phaseQuarantined || isBlocked || !maySend
+		switch {
+		case held.phase == phaseSending:
+			movableCount++
+		case held.isUndecided():
+			s.UnconfirmedCount++
+		case held.isDamaged() && !held.isSuspected() && isListed:
+			s.Damaged = append(s.Damaged, DamagedCopy{held.label.GetRef(), held.damage})
+		}
+		if held.isAbsent {
+			s.CopyCount++
+		}
+	}
+	if isHeldTooLong && isBlocked {
+		s.BlockedOverdueCount += movableCount
+	} else if isHeldTooLong {
+		s.OverdueCount += movableCount
+	}
 }
 
-// IsCopyOverdue reports whether this process alone has held a copy for too long, so that no wall clock is involved.
+// GetRefusalReason returns why the peer accepts no transfer, or protocol.RefusalNone.
+func (h *Holder) GetRefusalReason() protocol.RefusalReason { return h.Receiver.getRefusalReason() }
+
+// HasUnclearedLabels reports whether the disk has damaged or zeroed labels that the volunteer has neither cleared nor discarded.
+func (h *Holder) HasUnclearedLabels() bool { return h.disk.hasUnclearedLabels() }
+
+// IsCopyOverdue reports whether this process alone has held a copy for too long.
 func (h *Holder) IsCopyOverdue(ref protocol.CopyRef) bool {
-	held := h.findCopy(ref)
-	return held != nil && (held.state == stateCurrent || held.state == stateSending) && h.exceedsHoldDuration(held.batch) &&
-		h.reactor.GetNow()-h.scheduler.startedAt > h.scheduler.epoch+protocol.GracePeriod
+	held := h.Inventory.findCopy(ref)
+	return held != nil && held.isMovable() && h.policy.isHeldTooLongByProcess(held.batch)
 }
-
-// GetUplinkEstimate returns what the peer has measured of its uplink.
-func (h *Holder) GetUplinkEstimate() bandwidth.Estimate { return h.link.GetEstimate() }
-
-// GetUplink returns Status.UplinkLimit.
-func (h *Holder) GetUplink() int64 { return h.link.GetUplink() }
 
 // IsEmpty reports whether the peer has no copy and no damaged label, has lost none, and is receiving none.
 func (h *Holder) IsEmpty() bool {
-	return len(h.inventory.batches) == 0 && len(h.admission.streams) == 0 && h.damage.labelCount == 0
+	return len(h.Inventory.batches) == 0 && len(h.Receiver.transfers) == 0 && h.disk.getDamagedLabelCount() == 0
 }
 
 // IsDrained reports whether an evacuation has moved everything that can move now.
 func (h *Holder) IsDrained() bool {
-	if len(h.admission.streams) > 0 || len(h.damage.suspected) > 0 || h.damage.isVerifying {
-		return false
-	}
-	for _, b := range h.inventory.batches {
-		for _, held := range b.copies {
-			isWaitingForReceiver := b.lacksReceiver && (held.state == stateCurrent || held.state == stateSending)
-			if held.state == stateWiping || held.state != stateDamaged && !b.group.isBlocked && !isWaitingForReceiver {
-				return false
-			}
-		}
-	}
-	return true
+	return len(h.Receiver.transfers) == 0 && !h.Scrubber.isBusy() && !h.Inventory.hasCopy(func(held *heldCopy) bool {
+		isStuck := held.isDamaged() || held.batch.group.contact.isBlocked || held.batch.retry.lacksReceiver && held.isMovable()
+		return held.isObsolete() || !isStuck
+	})
 }
 
-// ObserveHandoffs sets a callback that runs when the wipe after a handoff is durable.
-func (h *Holder) ObserveHandoffs(observer func(CompletedHandoff)) { h.handoffObserver = observer }
-
-// recordWipes counts wiped copies, which are grouped by batch.
-func (h *Holder) recordWipes(copies []*heldCopy) {
-	now := h.reactor.GetNow()
-	var completed CompletedHandoff
-	for index, held := range copies {
-		h.settleFault(held)
-		h.counters.WipedCount++
-		if held.sentAt != 0 {
-			h.counters.SentCount++
-			h.counters.SentByteCount += uint64(held.label.Size)
-			completed = CompletedHandoff{Count: completed.Count + 1, HoldDuration: now - held.batch.acquiredAt, Overlap: max(completed.Overlap, now-held.sentAt)}
-		}
-		if isLast := index+1 == len(copies) || copies[index+1].batch != held.batch; isLast && completed.Count > 0 {
-			if h.handoffObserver != nil {
-				h.handoffObserver(completed)
-			}
-			completed = CompletedHandoff{}
-		}
+// GetKnownPosition returns the highest position of a group that its replies or the held copies show, or zero.
+func (h *Holder) GetKnownPosition(id protocol.GroupID) protocol.Position {
+	position := h.peer.router.GetApplied(id)
+	for _, b := range h.Inventory.getGroupBatches(id) {
+		position = max(position, protocol.Position(b.transfer))
 	}
+	return position
 }
 
 // GetMeasuredUplink returns protocol.ReplicaState.Uplink.
@@ -160,3 +150,54 @@ func (h *Holder) GetMeasuredUplink() int64 {
 	}
 	return estimate.Uplink
 }
+
+// ObserveHandoffs sets a callback that runs when the wipe after a handoff is durable.
+func (h *Holder) ObserveHandoffs(observer func(CompletedHandoff)) {
+	h.Reconciler.wipes.observer = observer
+}
+
+// wipeCounters counts the wiped copies. A handoff is complete only when its copies are wiped.
+type wipeCounters struct {
+	wipedCount, sentCount, sentByteCount uint64
+	observer                             func(CompletedHandoff) // It may be nil.
+}
+
+// addCopies takes copies that are grouped by batch.
+func (w *wipeCounters) addCopies(copies []*heldCopy, now reactor.Instant) {
+	w.wipedCount += uint64(len(copies))
+	var completed CompletedHandoff
+	for index, held := range copies {
+		if held.sentAt != 0 {
+			w.sentCount, w.sentByteCount = w.sentCount+1, w.sentByteCount+uint64(held.label.Size)
+			completed = CompletedHandoff{Count: completed.Count + 1, HoldDuration: now - held.batch.hold.acquiredAt, Overlap: max(completed.Overlap, now-held.sentAt)}
+		}
+		if isLast := index+1 == len(copies) || copies[index+1].batch != held.batch; isLast && completed.Count > 0 && w.observer != nil {
+			w.observer(completed)
+			completed = CompletedHandoff{}
+		}
+	}
+}
+
+// failureCounters counts the failed handoffs, in the order of protocol.HandoffFailures.
+type failureCounters struct {
+	totalCounts  [len(protocol.HandoffFailures)]uint64
+	recentCounts [len(protocol.HandoffFailures)]int
+	periodEnds   [len(protocol.HandoffFailures)]reactor.Instant
+}
+
+// addFailure reports whether the cause has just become a recurring one.
+func (f *failureCounters) addFailure(cause protocol.HandoffFailure, now reactor.Instant) (isRecurring bool) {
+	index := slices.Index(protocol.HandoffFailures[:], cause)
+	if now >= f.periodEnds[index] {
+		f.recentCounts[index], f.periodEnds[index] = 0, now+failurePeriod
+	}
+	f.totalCounts[index]++
+	f.recentCounts[index]++
+	return f.recentCounts[index] == recurringFailureCount
+}
+
+// GetUplinkEstimate returns what the peer has measured of its uplink.
+func (h *Holder) GetUplinkEstimate() bandwidth.Estimate { return h.link.GetEstimate() }
+
+// GetUplink returns Status.UplinkLimit.
+func (h *Holder) GetUplink() int64 { return h.link.GetUplink() }

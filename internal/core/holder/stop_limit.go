@@ -6,7 +6,6 @@ import (
 
 	"custody/internal/core/directory"
 	"custody/internal/core/placement"
-	"custody/internal/core/routing"
 	"custody/internal/protocol"
 )
 
@@ -34,34 +33,34 @@ func (e fairLoadEstimates) getMean() int {
 }
 
 // getStopLoadLimit returns the Offer.LoadLimit for a handoff of a stopping peer. hints are those of its group.
-func (h *Holder) getStopLoadLimit(outgoing *handoff, hints *protocol.PlacementHints) int {
-	h.recordFairLoad(outgoing.group.id, hints)
-	fairLoad, meanObjectSize := h.scheduler.stopFairLoads.getMean(), hints.FairByteCount/int64(max(hints.FairLoad, 1))
-	fairLoad = h.admission.otherLoads.ScaleFairLoad(fairLoad, meanObjectSize*int64(fairLoad))
+func (s *Sender) getStopLoadLimit(outgoing *handoff, hints *protocol.PlacementHints) int {
+	s.recordFairLoad(outgoing.group.id, hints)
+	fairLoad, meanObjectSize := s.stopFairLoads.getMean(), hints.FairByteCount/int64(max(hints.FairLoad, 1))
+	fairLoad = s.otherLoads.ScaleFairLoad(fairLoad, meanObjectSize*int64(fairLoad))
 	return max(placement.MaxShareFactor*fairLoad, fairLoad+2*len(outgoing.copies), minStopLoadLimit)
 }
 
 // sampleFairLoad adds the estimate of a random group, if it answers.
-func (h *Holder) sampleFairLoad() {
-	id := protocol.GroupID(h.reactor.Random.IntN(h.table.GetArchive().GroupCount))
-	routing.Call(h.router, id, &protocol.GetPlacementHints{}, h.router.ScaleTimeout(id, queryTimeout), func(hints *protocol.PlacementHints, err error) {
+func (s *Sender) sampleFairLoad() {
+	id := protocol.GroupID(s.reactor.Random.IntN(s.table.GetArchive().GroupCount))
+	callGroup(s.localPeer, id, &protocol.GetPlacementHints{}, queryTimeout, func(hints *protocol.PlacementHints, err error) {
 		if err == nil {
-			h.recordFairLoad(id, hints)
+			s.recordFairLoad(id, hints)
 		}
 	})
 }
 
-func (h *Holder) recordFairLoad(id protocol.GroupID, hints *protocol.PlacementHints) {
-	if h.scheduler.stopFairLoads == nil {
-		h.scheduler.stopFairLoads = fairLoadEstimates{}
+func (s *Sender) recordFairLoad(id protocol.GroupID, hints *protocol.PlacementHints) {
+	if s.stopFairLoads == nil {
+		s.stopFairLoads = fairLoadEstimates{}
 	}
-	h.scheduler.stopFairLoads[id] = getShutdownFairLoad(h.table, hints, h.reactor.Clock.GetWallTime())
+	s.stopFairLoads[id] = getShutdownFairLoad(s.table, hints, s.reactor.Clock.GetWallTime())
 }
 
 // getShutdownFairLoad returns the fair load with the peers that have recently stopped counted in.
 // The leader may know of more absences than table, so its own count converts its mean to a total.
 func getShutdownFairLoad(table *directory.Table, hints *protocol.PlacementHints, now protocol.Timestamp) int {
-	eligibleCount := table.GetEligibleCount()
-	stoppedCount := table.CountRecentAbsences(protocol.NewTimestamp(now.GetTime().Add(-shutdownPeriod)))
+	eligibleCount := table.Peers.GetEligibleCount()
+	stoppedCount := table.Peers.CountRecentAbsences(protocol.NewTimestamp(now.GetTime().Add(-shutdownPeriod)))
 	return hints.FairLoad * cmp.Or(hints.EligibleCount, eligibleCount) / max(1, eligibleCount+stoppedCount)
 }

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// The receiver of a failed stream goes last for an epoch, and at least for minDemotionPeriod.
-	minDemotionPeriod      = 2 * time.Minute
+	// The receiver of a failed stream goes last for an epoch, and at least for minDemotionPeriod, so that a short epoch does not retry it at once.
+	minDemotionPeriod = 2 * time.Minute
+	// maxFailedReceiverCount bounds the linear searches of the list.
 	maxFailedReceiverCount = 256
 	// A wrong digest may be the sender's fault, so mismatchDemotionPeriod only covers the next attempt.
 	mismatchDemotionPeriod = 5 * time.Second
@@ -30,6 +31,9 @@ const (
 
 // streamResults has what the recent outgoing streams show about their receivers, and about this peer.
 type streamResults struct {
+	reactor  *reactor.Reactor
+	setFault func(fault protocol.RefusalReason, cause error)
+
 	failedReceivers []failedReceiver // In the order of the failures.
 	hasLastFailed   bool
 
@@ -46,44 +50,60 @@ type failedReceiver struct {
 	firstFaultAt, lastFaultAt reactor.Instant
 }
 
-// recordStreamResult takes the end of a stream to receiver. cause is empty if err is nil.
-func (h *Holder) recordStreamResult(receiver protocol.PeerID, cause protocol.HandoffFailure, err error) {
-	s, now := &h.streamResults, h.reactor.GetNow()
-	previous := h.getFailedReceiver(receiver)
-	others := slices.DeleteFunc(s.failedReceivers, func(failed failedReceiver) bool { return failed.id == receiver || failed.expiresAt <= now })
-	if s.failedReceivers = others; err != nil {
-		added := failedReceiver{id: receiver, expiresAt: now + max(h.scheduler.epoch, minDemotionPeriod)}
-		// An outage of this peer breaks streams too, so only a failure that receiver has named counts as its fault.
-		if isReceiverFault(cause, err) {
-			added.firstFaultAt, added.lastFaultAt = cmp.Or(previous.firstFaultAt, now), now
-		}
-		if protocol.GetCode(err) == protocol.CodeCorrupt {
-			added.expiresAt = now + h.reactor.ScaleTimeout(mismatchDemotionPeriod)
-		}
-		// No demotion expires during a run of failures, or the first receivers would be tried again before the last.
-		for index := range others {
-			if s.hasLastFailed {
-				others[index].expiresAt = max(others[index].expiresAt, added.expiresAt)
-			}
-		}
-		s.failedReceivers = append(s.failedReceivers[max(len(others)+1-maxFailedReceiverCount, 0):], added)
-		h.searchHistory.ForgetReceiver(receiver)
+func newStreamResults(r *reactor.Reactor, setFault func(protocol.RefusalReason, error)) *streamResults {
+	s := &streamResults{reactor: r, setFault: setFault}
+	s.breakTimer = r.NewTimer(s.forgetBrokenStreams)
+	return s
+}
+
+func (s *streamResults) recordSuccess(receiver protocol.PeerID) {
+	s.removeReceiver(receiver)
+	s.hasLastFailed = false
+	s.forgetBrokenStreams()
+}
+
+// removeReceiver also removes those whose demotion has expired.
+func (s *streamResults) removeReceiver(receiver protocol.PeerID) {
+	s.failedReceivers = slices.DeleteFunc(s.failedReceivers, func(failed failedReceiver) bool {
+		return failed.id == receiver || failed.expiresAt <= s.reactor.GetNow()
+	})
+}
+
+func (s *streamResults) recordFailure(receiver protocol.PeerID, cause protocol.HandoffFailure, err error, epoch time.Duration) {
+	now := s.reactor.GetNow()
+	added := failedReceiver{id: receiver, expiresAt: now + max(epoch, minDemotionPeriod)}
+	// An outage of this peer breaks streams too, so only a failure that receiver has named counts as its fault.
+	if isReceiverFault(cause, err) {
+		added.firstFaultAt, added.lastFaultAt = cmp.Or(s.getFailedReceiver(receiver).firstFaultAt, now), now
 	}
-	s.hasLastFailed = err != nil
+	if protocol.GetCode(err) == protocol.CodeCorrupt {
+		added.expiresAt = now + s.reactor.ScaleTimeout(mismatchDemotionPeriod)
+	}
+	s.removeReceiver(receiver)
+	// No demotion expires during a run of failures, or the first receivers would be tried again before the last.
+	for index := 0; s.hasLastFailed && index < len(s.failedReceivers); index++ {
+		s.failedReceivers[index].expiresAt = max(s.failedReceivers[index].expiresAt, added.expiresAt)
+	}
+	s.failedReceivers = append(s.failedReceivers[max(len(s.failedReceivers)+1-maxFailedReceiverCount, 0):], added)
+	s.hasLastFailed = true
 	isBroken := cause == protocol.FailureConnection || cause == protocol.FailureStalled || cause == protocol.FailureSlowReceiver
-	if !isBroken || h.reactor.GetLatency() > overloadLatency {
-		h.forgetBrokenStreams()
-		return
+	if isBroken && s.reactor.GetLatency() <= overloadLatency {
+		s.recordBrokenStream(receiver)
+	} else {
+		s.forgetBrokenStreams()
 	}
+}
+
+func (s *streamResults) recordBrokenStream(receiver protocol.PeerID) {
 	if len(s.brokenReceivers) == 0 {
-		s.firstBreakAt = now
+		s.firstBreakAt = s.reactor.GetNow()
 	}
 	if len(s.brokenReceivers) < minBrokenReceiverCount && !slices.Contains(s.brokenReceivers, receiver) {
 		s.brokenReceivers = append(s.brokenReceivers, receiver)
 	}
 	s.breakTimer.Reset(breakLifetime)
-	if period := now - s.firstBreakAt; period >= minBreakPeriod && len(s.brokenReceivers) == minBrokenReceiverCount {
-		h.health.SetFault(protocol.RefusalFailingHandoffs, fmt.Errorf("every stream has broken for %s", period.Round(time.Second)))
+	if period := s.reactor.GetNow() - s.firstBreakAt; period >= minBreakPeriod && len(s.brokenReceivers) == minBrokenReceiverCount {
+		s.setFault(protocol.RefusalFailingHandoffs, fmt.Errorf("every stream has broken for %s", period.Round(time.Second)))
 	}
 }
 
@@ -94,24 +114,24 @@ func isReceiverFault(cause protocol.HandoffFailure, err error) bool {
 }
 
 // isNewReceiverFault accepts one such failure in each demotion period of receiver, which bounds the retries that need no backoff.
-func (h *Holder) isNewReceiverFault(receiver protocol.PeerID, cause protocol.HandoffFailure, err error) bool {
-	return isReceiverFault(cause, err) && !h.hasFailedStream(receiver) && len(h.streamResults.failedReceivers) < maxFailedReceiverCount
+func (s *streamResults) isNewReceiverFault(receiver protocol.PeerID, cause protocol.HandoffFailure, err error) bool {
+	return isReceiverFault(cause, err) && !s.hasFailed(receiver) && len(s.failedReceivers) < maxFailedReceiverCount
 }
 
 // getFailedReceiver returns the zero value unless the last stream to peer failed recently.
-func (h *Holder) getFailedReceiver(peer protocol.PeerID) failedReceiver {
-	if rank := h.getFailureRank(peer); rank > 0 {
-		return h.streamResults.failedReceivers[rank-1]
+func (s *streamResults) getFailedReceiver(peer protocol.PeerID) failedReceiver {
+	if rank := s.getFailureRank(peer); rank > 0 {
+		return s.failedReceivers[rank-1]
 	}
 	return failedReceiver{}
 }
 
 // listFaultyReceivers returns the peers that have failed every stream for minFaultPeriod.
 // It omits those whose last failure precedes that of any other peer, so that each gets another stream and can show its recovery.
-func (h *Holder) listFaultyReceivers() (ids []protocol.PeerID) {
-	for _, failed := range h.streamResults.failedReceivers {
+func (s *streamResults) listFaultyReceivers() (ids []protocol.PeerID) {
+	for _, failed := range s.failedReceivers {
 		switch {
-		case h.reactor.GetNow() >= failed.expiresAt:
+		case s.reactor.GetNow() >= failed.expiresAt:
 		case failed.lastFaultAt-failed.firstFaultAt >= minFaultPeriod:
 			ids = append(ids, failed.id)
 		default:
@@ -121,16 +141,16 @@ func (h *Holder) listFaultyReceivers() (ids []protocol.PeerID) {
 	return ids
 }
 
-func (h *Holder) forgetBrokenStreams() {
-	h.streamResults.brokenReceivers = nil
-	h.health.SetFault(protocol.RefusalFailingHandoffs, nil)
+func (s *streamResults) forgetBrokenStreams() {
+	s.brokenReceivers = nil
+	s.setFault(protocol.RefusalFailingHandoffs, nil)
 }
 
 // getFailureRank returns 0 unless the last stream to peer failed recently. A later failure has a higher rank.
-func (h *Holder) getFailureRank(peer protocol.PeerID) int {
-	return 1 + slices.IndexFunc(h.streamResults.failedReceivers, func(failed failedReceiver) bool {
-		return failed.id == peer && h.reactor.GetNow() < failed.expiresAt
+func (s *streamResults) getFailureRank(peer protocol.PeerID) int {
+	return 1 + slices.IndexFunc(s.failedReceivers, func(failed failedReceiver) bool {
+		return failed.id == peer && s.reactor.GetNow() < failed.expiresAt
 	})
 }
 
-func (h *Holder) hasFailedStream(peer protocol.PeerID) bool { return h.getFailureRank(peer) > 0 }
+func (s *streamResults) hasFailed(peer protocol.PeerID) bool { return s.getFailureRank(peer) > 0 }

@@ -34,7 +34,8 @@ func (w *wipeHistory) expireCopies(now reactor.Instant) {
 }
 
 func (w *wipeHistory) addCopy(added obsoleteCopy, now reactor.Instant) {
-	if w.expireCopies(now); w.current == nil {
+	w.expireCopies(now)
+	if w.current == nil {
 		w.current = map[obsoleteCopy]bool{}
 	}
 	w.current[added] = true

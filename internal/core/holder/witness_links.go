@@ -16,29 +16,29 @@ const (
 )
 
 // keepWitnessesConnected saves the next handoff its handshake with the leader, and a read the leader's round trip.
-func (h *Holder) keepWitnessesConnected() {
-	h.reactor.RunAfter(h.reactor.AddJitter(linkSweepInterval), func() {
-		h.sweepWitnessLinks()
-		h.keepWitnessesConnected()
+func (s *ReadServer) keepWitnessesConnected() {
+	s.reactor.RunAfter(s.reactor.AddJitter(linkSweepInterval), func() {
+		s.sweepWitnessLinks()
+		s.keepWitnessesConnected()
 	})
 }
 
 // sweepWitnessLinks connects to at most one group. That is twice the rate of rotation, and spreads the handshakes after a storm or a heal.
-func (h *Holder) sweepWitnessLinks() {
+func (s *ReadServer) sweepWitnessLinks() {
 	var linked []*group
-	hasDialled, isPaused := false, h.table.GetSettings().RotationPaused
-	minDeadline := h.reactor.GetNow() + minReadPeriod*time.Duration(len(h.inventory.groups))
-	for _, b := range slices.Backward(h.inventory.batches) {
-		if len(linked) == maxLinkedGroupCount || h.isEvacuating() {
+	hasDialled, isPaused := false, s.isRotationPaused()
+	minDeadline := s.reactor.GetNow() + minReadPeriod*time.Duration(len(s.inventory.groups))
+	for _, b := range slices.Backward(s.inventory.batches) {
+		if len(linked) == maxLinkedGroupCount || s.isEvacuating() {
 			return
 		}
 		if slices.Contains(linked, b.group) {
 			continue
 		}
 		linked = append(linked, b.group)
-		h.router.RetainConnections(b.group.id)
-		if !hasDialled && (isPaused || b.deadline >= minDeadline) {
-			hasDialled = h.router.ConnectMajority(b.group.id)
+		s.router.RetainConnections(b.group.id)
+		if !hasDialled && (isPaused || b.hold.deadline >= minDeadline) {
+			hasDialled = s.router.ConnectMajority(b.group.id)
 		}
 	}
 }

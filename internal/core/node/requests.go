@@ -79,7 +79,7 @@ func (s *requestServer) handleVerifyCopies(request reactor.Request, query *proto
 			absent := &protocol.AbsentCopies{}
 			for index, ref := range query.Copies {
 				// The probe reads only the start of a copy.
-				damage, isSuspected := s.Holder.GetKnownDamage(ref)
+				damage, isSuspected := s.Holder.Inventory.GetKnownDamage(ref)
 				if codes[index] == protocol.CodeOK && isSuspected {
 					reply(protocol.NewError(protocol.CodeOverloaded, "peer %s is reading object %s again after a failed read", s.reactor.Self, ref.Object))
 					return
@@ -87,7 +87,7 @@ func (s *requestServer) handleVerifyCopies(request reactor.Request, query *proto
 				codes[index] = cmp.Or(codes[index], damage)
 				if codes[index] != protocol.CodeOK {
 					absent.Copies = append(absent.Copies, ref)
-					s.Holder.ReportFailedProbe(ref, codes[index])
+					s.Holder.Scrubber.ReportFailedProbe(ref, codes[index])
 				} else if s.Holder.IsCopyOverdue(ref) {
 					absent.Overdue = append(absent.Overdue, ref)
 				}

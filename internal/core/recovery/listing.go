@@ -27,7 +27,7 @@ func (s *Service) handleListCopies(request reactor.Request, query *protocol.List
 			page.SupersededGroups = append(page.SupersededGroups, route.Group)
 			continue
 		}
-		for _, ref := range s.config.Holder.FenceGroup(route) {
+		for _, ref := range s.config.Holder.Reconciler.FenceGroup(route) {
 			isWiping[ref] = true
 		}
 		s.addFence(s.config.Table.GetRoute(route.Group))
@@ -35,7 +35,7 @@ func (s *Service) handleListCopies(request reactor.Request, query *protocol.List
 			page.UnmergedGroups = append(page.UnmergedGroups, route.Group)
 		}
 	}
-	if slices.ContainsFunc(query.Fences, s.config.Holder.IsWritingFencedCopies) {
+	if slices.ContainsFunc(query.Fences, s.config.Holder.Receiver.IsWritingFencedCopies) {
 		reply(protocol.NewError(protocol.CodeOverloaded, "peer %s is writing copies that its listing must include", s.config.Reactor.Self))
 		return
 	}
@@ -57,7 +57,7 @@ func (s *Service) handleListCopies(request reactor.Request, query *protocol.List
 				return len(query.Groups) > 0 && !isSelected || isWiping[found.Label.GetRef()]
 			})
 			for index, listed := range page.Copies {
-				page.Copies[index].Origin = s.config.Holder.GetOrigin(s.getGroup(listed.Label.Object), listed.Label.Transfer).GetVersionOrigin(listed.Label.Version)
+				page.Copies[index].Origin = s.config.Holder.Inventory.GetOrigin(s.getGroup(listed.Label.Object), listed.Label.Transfer).GetVersionOrigin(listed.Label.Version)
 			}
 			reply(page)
 		})
