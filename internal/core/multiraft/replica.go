@@ -125,7 +125,7 @@ func (r *Replica) tickReplica() {
 		return
 	}
 	r.machine.AdvanceClock(now)
-	// A recovery may use an outcome only if a survivor knows that it committed, also after a restart.
+	// A recovery may use an outcome only if a source replica knows that it committed, also after a restart.
 	if r.machine.GetLastOutcome().GetIndex() > r.writtenCommit || r.hasUnwrittenBoot && r.IsActive() {
 		r.submitWrite(r.newWrite(nil), nil)
 	}
