@@ -6,7 +6,7 @@ import (
 	"custody/internal/base/tokenbucket"
 )
 
-// Each check that clients start takes one token.
+// Each check that clients start takes one token, because it costs up to directory.SampleSize calls, and any number of clients may ask.
 var confirmationBudget = tokenbucket.Bucket{Capacity: 10, RefillInterval: time.Second}
 
 // confirmLease passes to done whether most of the sample answered a check that began after this call.
@@ -33,7 +33,8 @@ func (m *Monitor) scheduleConfirmation() {
 
 // takeConfirmations returns the calls of confirmLease that a new check answers, and charges that check to the budget.
 func (m *Monitor) takeConfirmations() (confirmations []func(bool)) {
-	if confirmations, m.confirmations = m.confirmations, nil; len(confirmations) > 0 {
+	confirmations, m.confirmations = m.confirmations, nil
+	if len(confirmations) > 0 {
 		m.confirmationBudget.ChargeTokens(m.reactor.GetNow(), 1)
 	}
 	if m.current != nil {
@@ -45,7 +46,7 @@ func (m *Monitor) takeConfirmations() (confirmations []func(bool)) {
 // resolveConfirmations does not wait for the rest of the sample if most of a majority is connected, and so has not just returned.
 func (m *Monitor) resolveConfirmations() {
 	round := m.current
-	isConnected := m.lease == round || 2*round.answeredCount > len(round.sample) && 2*len(round.connected) > round.answeredCount
+	isConnected := m.lease == round || round.isMajority(round.answeredCount) && 2*len(round.connected) > round.answeredCount
 	if !isConnected && !m.hasFailedCheck() {
 		return
 	}

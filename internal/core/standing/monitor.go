@@ -3,6 +3,11 @@
 //
 // Peers that were given up for lost can return together, and can then form majorities of groups that
 // have since been recovered. Their disks do not show that, so a peer asks others before it answers anybody.
+// Every peer that is not revoked knows a new generation before that generation opens, so one such answer suffices. Invariants:
+//
+//  1. After a start or a pause, a peer answers no group request until a check has ended.
+//  2. A peer marks its answers as isolated, unless most of its sample has answered a check that began within timing.StandingLease.
+//  3. A confirmation for a client comes only from a check that began after the client's request.
 package standing
 
 import (
@@ -18,7 +23,7 @@ import (
 )
 
 const (
-	// checkPeriod is how long a check waits for the peers that neither answer nor fail.
+	// checkPeriod is how long a check waits for the peers that neither answer nor fail. It delays a starting witness, and so is below an election timeout.
 	checkPeriod = 2 * time.Second
 	// hedgeDelay is how long a check waits for a majority of its sample before it also asks the rest.
 	hedgeDelay = time.Second
@@ -27,11 +32,11 @@ const (
 	// A peer renews its lease between minRenewalAge and maxRenewalAge, by its ID, so that peers that start together drift apart.
 	minRenewalAge = timing.StandingLease - callTimeout
 	maxRenewalAge = timing.StandingLease - 3*checkPeriod
-	// After fullCheckCount checks that leave it unconnected, a peer asks only probedPeerCount of the unresponsive peers at a time.
+	// After fullCheckCount checks that leave it unconnected, a peer asks only probedPeerCount of the unresponsive peers at a time, because it is probably in a split.
 	fullCheckCount  = 3
 	probedPeerCount = 2
 
-	// A peer that has run no tick for minPauseDuration was paused or suspended.
+	// A peer that has run no tick for minPauseDuration was paused or suspended. A tick may be one whole interval late before that.
 	tickInterval     = 2 * time.Second
 	minPauseDuration = 4 * time.Second
 )
@@ -40,8 +45,7 @@ const (
 var checkBackoff = reactor.Backoff{Min: 250 * time.Millisecond, Max: 5 * time.Second}
 
 // Monitor checks a peer's standing with a sample of the other peers: at its start, after a pause, before its lease
-// expires, and for as long as most of the sample does not answer. One answer suffices to tell it that it is
-// revoked, or that a generation of its groups is superseded.
+// expires, and for as long as most of the sample does not answer.
 type Monitor struct {
 	reactor *reactor.Reactor
 	table   *directory.Table
@@ -60,8 +64,7 @@ type Monitor struct {
 	// lastDuration is that of the call that last completed a majority. It delays the hedge, so that a slow sample gets no more calls.
 	lastDuration time.Duration
 
-	tickedAt         reactor.Instant
-	tickedAtWallTime protocol.Timestamp
+	tickedAt reactor.Stamp
 
 	// confirmations wait for a check that has not started.
 	confirmations      []func(isConnected bool)
@@ -80,8 +83,7 @@ type Monitor struct {
 
 // check is one round of GetView calls.
 type check struct {
-	startedAt         reactor.Instant
-	startedAtWallTime protocol.Timestamp
+	startedAt         reactor.Stamp
 	timer             *reactor.Timer
 	hasEnded          bool
 	awaitsLateReplies bool // It has ended without a majority, which its pending calls can still complete.
@@ -95,9 +97,11 @@ type check struct {
 	proxies           []protocol.PeerID // Those that would pass on the requests of this peer, which is revoked.
 }
 
+func (c *check) isMajority(peerCount int) bool { return 2*peerCount > len(c.sample) }
+
 // NewMonitor starts the first check. The handler of GroupRequest must already be registered.
 func NewMonitor(r *reactor.Reactor, table *directory.Table, gossip *directory.Gossip, router *routing.Router) *Monitor {
-	m := &Monitor{reactor: r, table: table, gossip: gossip, router: router, tickedAt: r.GetNow(), tickedAtWallTime: r.Clock.GetWallTime()}
+	m := &Monitor{reactor: r, table: table, gossip: gossip, router: router, tickedAt: reactor.NewStamp(r)}
 	m.checkTimer, m.confirmationBudget = r.NewTimer(m.repeatCheck), confirmationBudget
 	var ticker *reactor.Timer
 	ticker = r.RunAfter(tickInterval, func() {
@@ -124,10 +128,10 @@ func (m *Monitor) RecordReboot() { m.unverifiedUntil = m.reactor.GetNow() + timi
 
 func (m *Monitor) isUnverified() bool { return m.reactor.GetNow() < m.unverifiedUntil }
 
-// detectPause also reads the wall clock, because the monotonic one may stop while the machine is suspended.
+// detectPause must precede each answer, because a request can be the first event after a pause.
 func (m *Monitor) detectPause() {
-	now, wallTime := m.reactor.GetNow(), m.reactor.Clock.GetWallTime()
-	pause := max(now-m.tickedAt, wallTime.Sub(m.tickedAtWallTime))
+	pause := m.tickedAt.GetAge(m.reactor)
+	m.tickedAt = reactor.NewStamp(m.reactor)
 	if pause >= timing.StandingLease {
 		m.lastConnected = nil
 	}
@@ -137,12 +141,10 @@ func (m *Monitor) detectPause() {
 			m.startCheck()
 		}
 	}
-	m.tickedAt, m.tickedAtWallTime = now, wallTime
 }
 
-// isConnected reports whether the lease is valid by both clocks, as in detectPause.
 func (m *Monitor) isConnected() bool {
-	return m.lease != nil && max(m.reactor.GetNow()-m.lease.startedAt, m.reactor.Clock.GetWallTime().Sub(m.lease.startedAtWallTime)) < timing.StandingLease
+	return m.lease != nil && m.lease.startedAt.GetAge(m.reactor) < timing.StandingLease
 }
 
 // needsLease reports whether this peer is a witness, or the checks of others depend on it for lack of witnesses.
@@ -191,8 +193,7 @@ func (m *Monitor) startCheck() {
 			sample = m.current.proxies[:min(len(m.current.proxies), proxyCount)]
 		}
 	}
-	round := &check{startedAt: m.reactor.GetNow(), sample: sample, pendingCount: len(sample), unresponsive: slices.Clone(sample)}
-	round.startedAtWallTime = m.reactor.Clock.GetWallTime()
+	round := &check{startedAt: reactor.NewStamp(m.reactor), sample: sample, pendingCount: len(sample), unresponsive: slices.Clone(sample)}
 	round.confirmations = m.takeConfirmations()
 	first := m.selectMajority(sample)
 	round.unasked = slices.DeleteFunc(slices.Clone(sample), func(peer protocol.PeerID) bool { return slices.Contains(first, peer) })
@@ -282,7 +283,8 @@ func (m *Monitor) recordReply(peer protocol.PeerID, reply protocol.Message, aske
 	switch reply := reply.(type) {
 	case *protocol.View:
 		round.unresponsive = slices.DeleteFunc(round.unresponsive, func(other protocol.PeerID) bool { return other == peer })
-		if round.answeredCount++; reply.IsConnected {
+		round.answeredCount++
+		if reply.IsConnected {
 			round.connected = append(round.connected, peer)
 		}
 		if round.answeredCount == len(round.sample)/2+1 {
@@ -296,7 +298,7 @@ func (m *Monitor) recordReply(peer protocol.PeerID, reply protocol.Message, aske
 		}
 	}
 	// Peers that have only just returned may answer first, so their answers alone do not end a check early.
-	if round.pendingCount == 0 || round.hasEnded || 2*len(round.connected) > len(round.sample) {
+	if round.pendingCount == 0 || round.hasEnded || round.isMajority(len(round.connected)) {
 		m.finishCheck()
 	} else if len(round.unasked) > 0 && !slices.Contains(round.connected, peer) {
 		m.continueCheck()
@@ -311,17 +313,18 @@ func (m *Monitor) finishCheck() {
 	round.hasEnded, m.lastConnected = true, round.connected
 	round.timer.Stop()
 	m.isAdmitted = m.isAdmitted || round.answeredCount > 0 || m.gossip.HasNeighbor()
-	if 2*round.answeredCount > len(round.sample) && !m.isRevoked() {
+	if round.isMajority(round.answeredCount) && !m.isRevoked() {
 		m.lease, m.retryCount, round.awaitsLateReplies = round, 0, false
 		renewalAge := minRenewalAge + time.Duration(uint64(m.reactor.Self)%uint64(maxRenewalAge-minRenewalAge))
-		m.checkTimer.Reset(max(0, round.startedAt+renewalAge-m.reactor.GetNow()))
+		m.checkTimer.Reset(max(0, round.startedAt.Monotonic+renewalAge-m.reactor.GetNow()))
 	} else if isFirstEnd || round.awaitsLateReplies {
 		if isFirstEnd {
 			round.awaitsLateReplies = m.retryCount == 0 && m.isAdmitted && (m.isConnected() || !m.needsLease()) && !m.isRevoked()
 			m.retryCount++
 		}
 		// Another check would only add to the load of a slow sample.
-		if round.awaitsLateReplies = round.awaitsLateReplies && 2*(round.answeredCount+round.pendingCount) > len(round.sample); !round.awaitsLateReplies {
+		round.awaitsLateReplies = round.awaitsLateReplies && round.isMajority(round.answeredCount+round.pendingCount)
+		if !round.awaitsLateReplies {
 			m.checkTimer.RunWithin(m.reactor.AddJitter(checkBackoff.GetDelay(m.retryCount - 1)))
 		}
 	}

@@ -8,10 +8,12 @@ import (
 )
 
 const (
-	// proxyCount is the number of peers with which a revoked peer stays in contact.
-	proxyCount      = 3
+	// proxyCount is the number of peers with which a revoked peer stays in contact. Few suffice, and a seized disk shows their addresses.
+	proxyCount = 3
+	// maxProxiedCount and maxHeldCount bound the memory of the requests that a peer passes on, and of those that wait for a check.
 	maxProxiedCount = 256
 	maxHeldCount    = 1024
+	// maxProxyTimeout covers a holder's longest request, and keeps a caller from occupying one of maxProxiedCount for longer.
 	maxProxyTimeout = 8 * time.Second
 )
 
@@ -42,9 +44,11 @@ func (m *Monitor) sendView(request reactor.Request, query *protocol.GetView, isC
 }
 
 func (m *Monitor) interceptGroupRequest(request reactor.Request, message *protocol.GroupRequest, next func(reactor.Request, *protocol.GroupRequest)) {
-	if m.detectPause(); m.isResuming && len(m.heldRequests) < maxHeldCount {
+	m.detectPause()
+	if m.isResuming && len(m.heldRequests) < maxHeldCount {
 		// A refusal would send the caller to further witnesses, and so add to the overload that may have caused the pause.
-		if m.heldRequests = append(m.heldRequests, func() { m.interceptGroupRequest(request, message, next) }); m.current.hasEnded {
+		m.heldRequests = append(m.heldRequests, func() { m.interceptGroupRequest(request, message, next) })
+		if m.current.hasEnded {
 			m.startCheck()
 		}
 		return
