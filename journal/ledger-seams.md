@@ -3,7 +3,7 @@
 ## Problem
 
 Parity, chunks and collections each add commands and state to the ledger. `Ledger` had 182 methods, and 18 of its files read the state of a recovery,
-so each new command would have had to consider all of it. `multiraft` switched on custody commands in four files. The restart rule, which must change next,
+so each new command would have had to consider all of it. `multiraft` inspected or decoded custody commands in five files. The restart rule, which must change next,
 was spread over 12 methods of `Replica` that also sent messages, and only the simulator could test it.
 
 ## Choices
@@ -11,10 +11,10 @@ was spread over 12 methods of `Replica` that also sent messages, and only the si
 | Question | Choice | Rejected, and why |
 |---|---|---|
 | Where is `StateMachine` declared? | In its own package, which both sides import. | In `multiraft`: a method that returns an encoder must name the interface, so the witness and each test of `multiraft` would need an adapter. A type parameter: it would appear in every type of `witness`. |
-| Who admits proposals? | `witness.Leader`. `multiraft` only numbers them and fails them at the end of a term. | Moving the numbers too: the waiting reads would then fail before the proposals, which changes every trace. |
+| Who admits proposals? | `witness.Leader`. `multiraft` only numbers them and fails them at the end of a term. | Moving the numbers too: the waiting reads would then fail before the proposals, which reorders replies. |
 | What is the restart check? | `restart.Decide`, a pure function from a poll and the earlier answers to one action. A poller does the I/O. | A type that polls and decides: its tests would need a reactor. |
 | When is recovery state nil? | Exactly in generation 0. | Whenever it has no metadata. The first release discarded that when a recovery finished, but a later `Adopt` could still confirm an unrecovered record, and an inherited copy still counts as unverified. |
-| How does a write reach it? | It computes its ordinary result, and passes that to one method, such as `AdjustPrecondition`. Those methods accept nil, which a test checks by reflection. | An interface with an empty implementation: 40 more methods that do nothing. |
+| How does a write reach it? | It computes its ordinary result, and passes that to one method, such as `AdjustPrecondition`. Those methods accept nil, which a test checks by reflection. | An interface with an empty implementation: over 30 more methods that do nothing. |
 
 The first split was wrong in one place: the recovery's `State` had 84 methods. `versionTable` now has those that need neither the phase nor the progress.
 
