@@ -112,3 +112,34 @@ func TestLeaderRefusesDeleteWhoseTokenItHasNotApplied(t *testing.T) {
 		t.Fatalf("CheckGeneration = %v, expected no_majority", err)
 	}
 }
+
+func TestAdmittedCopyOfAnAbortedHandoffIsRescuedUntilItHasASuccessor(t *testing.T) {
+	for name, version := range map[string]protocol.TransferID{"quarantined": 6, "recorded": 7} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.beginGeneration()
+			f.adoptLabel(peerA, newLabel("a", 6, 6))
+			f.adoptLabel(peerA, newLabel("a", 7, 7))
+			f.openGroup()
+			prepareRescue := func(sender, receiver protocol.PeerID, source protocol.TransferID, abortedIndexes ...int) *protocol.Prepared {
+				label := newLabel("a", source, version)
+				return f.applyCommand(sender, &protocol.PrepareHandoff{
+					Receiver: receiver, Copies: []protocol.CopyRef{label.GetRef()}, Labels: []protocol.Label{label}, IsRescue: true, AbortedIndexes: abortedIndexes,
+				}).(*protocol.Prepared)
+			}
+			verified := prepareRescue(peerA, peerB, version).Transfer
+			f.applyCommand(peerB, &protocol.Commit{Transfer: verified, IsVerified: true})
+			aborted := prepareRescue(peerB, peerA, verified).Transfer
+			f.applyCommand(peerA, &protocol.Abort{Transfer: aborted})
+
+			f.expectCodes(prepareRescue(peerA, peerC, aborted), protocol.CodeNotHolder)
+			rescue := prepareRescue(peerA, peerC, aborted, 0)
+			f.expectCodes(rescue, protocol.CodeOK)
+			f.applyCommand(peerC, &protocol.Commit{Transfer: rescue.Transfer, IsVerified: true})
+			if listed, holder := f.FindListedCopy(getObjectID("a"), protocol.Version(version)); listed.Transfer != rescue.Transfer || holder != peerC {
+				t.Fatalf("the listed copy is %+v on peer %s, expected that of transfer %d on %s", listed, holder, rescue.Transfer, peerC)
+			}
+			f.expectCodes(prepareRescue(peerA, peerB, aborted, 0), protocol.CodeNotHolder)
+		})
+	}
+}
