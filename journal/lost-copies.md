@@ -13,7 +13,7 @@ The evidence must also survive a data directory that forgets everything, such as
 | The leader refuses a receiver on which its ledger has a missing copy. | Not built. It protects only that group, and the leader cannot learn of `doctor --clear-damage`. |
 | Other peers keep the fault in the record across a restart. | Not built. Tables of two releases would merge records differently, and never converge. |
 | The holder counts a copy that its group confirms as current, and that has no label. | Chosen. Leaders already list a peer's records after each of its starts, missing ones included. Alone it leaves a second in which the peer accepts, and forgets the fault once the documents are stored again. |
-| A peer without a `damage` file asks for its former record before it announces a new one. | Chosen too: it closes both gaps. It costs four handshakes at each start, and 2 s if none of those peers answers. |
+| A starting peer asks for its former record before it announces a new one, and adopts a fault that is newer than its `damage` file. | Chosen too: it closes both gaps. At first only a peer without that file asked, which missed a backup from after an earlier clearing. It costs four handshakes at each start, and 2 s if none of those peers answers. |
 
 With both, `lost_count` stayed at 63 for five rounds. With the whole directory restored from one backup in each round, it was 29 and then 25.
 

@@ -5,11 +5,15 @@ import "custody/internal/protocol"
 // damageSourceCount is the number of peers that are asked for the announced fault. The first answer counts, so the others only replace absent ones.
 const damageSourceCount = 4
 
-// restoreAnnouncedDamage recreates the damage record of a data directory that has lost it, from the fault that other peers
+// restoreAnnouncedDamage gives an emptied or restored data directory the fault that it has forgotten, and that other peers
 // still know. Otherwise the peer would accept copies until a group has named the lost ones, and for good once those are
 // stored again. It must precede the creation of the node, whose first announcement replaces that fault.
 func (p *Peer) restoreAnnouncedDamage() {
-	if p.disk.HasDamageFile() || p.fetchOwnRecord(p.listDamageSources()).Record.Fault != protocol.RefusalDamagedDisk {
+	if p.disk.savedDamage.FaultCount > 0 {
+		return
+	}
+	announced := p.fetchOwnRecord(p.listDamageSources()).Record
+	if announced.Fault != protocol.RefusalDamagedDisk || announced.Revision <= p.disk.savedDamage.Revision {
 		return
 	}
 	p.logger.Error("the data directory has no record of the damage that this peer announced before its restart")

@@ -212,6 +212,8 @@ func (s copyStore) ReleaseUnlabelledSpace() {
 func (s copyStore) LoadDamageRecord() holder.DamageRecord { return s.peer.disk.savedDamage }
 
 func (s copyStore) SaveDamageRecord(record holder.DamageRecord) {
+	self, _ := s.peer.table.Peers.GetPeer(s.peer.GetID())
+	record.Revision = self.Revision
 	s.peer.disk.unsavedDamage.Store(&record)
 	s.peer.tasks.Go(func() { _ = s.peer.disk.saveDamageRecord() }) // The maintenance repeats and logs a failed write.
 }

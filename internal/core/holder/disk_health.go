@@ -19,6 +19,8 @@ type DamageRecord struct {
 	SuspectedCopies []protocol.CopyRef `json:",omitempty"`
 	// LostTransfers has the last transfer of each group that has lost a copy here. A restart counts no loss up to it again.
 	LostTransfers TransferLimits `json:",omitempty"`
+	// Revision is that of the peer's directory record when the Store saved this one, which covers no fault of a later revision.
+	Revision uint64 `json:",omitempty"`
 }
 
 // IsDiskDamaging reports whether the peer must accept nothing and hand off its intact copies.

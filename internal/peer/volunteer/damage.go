@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"custody/internal/base/fsutil"
 	"custody/internal/core/holder"
@@ -125,8 +126,12 @@ func clearStoppedDisk(directory *datadir.Directory) error {
 	if err != nil {
 		return err
 	}
+	revision, err := locked.RaiseRevision(protocol.NewTimestamp(time.Now())) // It exceeds that of the fault which the peer has announced.
+	if err != nil {
+		return err
+	}
 	previous, _ := directory.ReadDamageRecord() // The new record replaces an unreadable one.
-	record := holder.DamageRecord{ClearedLabelCount: scan.DamagedLabelCount, LostTransfers: previous.LostTransfers}
+	record := holder.DamageRecord{ClearedLabelCount: scan.DamagedLabelCount, LostTransfers: previous.LostTransfers, Revision: revision}
 	for _, found := range scan.Unreadable {
 		record.ClearedCopies = append(record.ClearedCopies, found.Label.GetRef())
 	}

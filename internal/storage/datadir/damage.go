@@ -19,12 +19,6 @@ type damageFile struct {
 	holder.DamageRecord
 }
 
-// HasDamageFile reports whether the directory has recorded damage or its clearing at any time.
-func (d *Directory) HasDamageFile() bool {
-	_, err := os.Stat(d.getFilePath(damageFileName))
-	return !errors.Is(err, fs.ErrNotExist)
-}
-
 // ReadDamageRecord returns the record that was last written. If the file is unreadable, it returns the error and a record of one fault.
 func (d *Directory) ReadDamageRecord() (holder.DamageRecord, error) {
 	var file damageFile

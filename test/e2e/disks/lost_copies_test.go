@@ -45,6 +45,16 @@ func TestPeerThatLostCopiesAcceptsNothingUntilCleared(t *testing.T) {
 
 	peer.Kill()
 	harness.RunOnPeerDirectory(cluster, peer, "doctor", "--clear-damage").ExpectExitCode(0)
+	backupPath := cluster.CopyDataDirectory(peer)
 	cluster.StartPeer(peer)
-	harness.FillPeer(t, cluster, peer, 1, 1000)
+	_, held = harness.FillPeer(t, cluster, peer, 1, 1000)
+
+	// The backup has the cleared record of the first loss, which does not cover the second.
+	cluster.RestoreDataDirectory(peer, backupPath)
+	cluster.StartPeer(peer)
+	waitForFault()
+	cluster.PutDocuments(held)
+	cluster.RestoreDataDirectory(peer, backupPath)
+	cluster.StartPeer(peer)
+	harness.ExpectOutputText(t, harness.RunOnPeerDirectory(cluster, peer, "doctor").ExpectExitCode(1).Stdout, "--clear-damage")
 }
