@@ -18,6 +18,7 @@ type verificationReport struct {
 	ExtraCount      int64 `json:"extra_count"`
 	FailedCount     int64 `json:"failed_count"`
 	ByteCount       int64 `json:"byte_count"`
+	IsPartial       bool  `json:"is_partial"` // The counts omit the documents that were not reached.
 }
 
 func newVerifyCommand(app *application) *cobra.Command {
@@ -54,10 +55,15 @@ func (a *application) printVerification(summary filetree.Summary) error {
 	report := verificationReport{
 		UnreadableCount: counts[filetree.OutcomeUnreadable], DifferentCount: counts[filetree.OutcomeDifferent],
 		AbsentCount: counts[filetree.OutcomeAbsent], ExtraCount: counts[filetree.OutcomeExtra],
-		FailedCount: counts[filetree.OutcomeFailed], ByteCount: summary.ByteCount,
+		FailedCount: counts[filetree.OutcomeFailed], ByteCount: summary.ByteCount, IsPartial: summary.IsPartial,
 	}
 	report.CheckedCount = counts[filetree.OutcomeUnchanged] + report.ExtraCount + report.UnreadableCount + report.DifferentCount
-	return a.printResult(report, "Checked %d documents (%s): %d unreadable, %d different, %d absent, %d extra, %d failed.",
+	format := "Checked %d documents (%s): %d unreadable, %d different, %d absent, %d extra, %d failed."
+	if report.IsPartial {
+		format = "INCOMPLETE: an unknown number of documents was not reached, and may be unreadable. " +
+			"Of the %d that were checked (%s): %d unreadable, %d different, %d absent, %d extra, %d failed."
+	}
+	return a.printResult(report, format,
 		report.CheckedCount, units.Size(report.ByteCount), report.UnreadableCount, report.DifferentCount, report.AbsentCount,
 		report.ExtraCount, report.FailedCount)
 }

@@ -260,7 +260,9 @@ func (r *Router) callWitness(target protocol.PeerID, request protocol.GroupReque
 		if r.viewer == nil || err != nil {
 			done(response, err)
 		} else {
-			r.viewer.awaitFreshView(r.viewer.getRequiredStart(request.Group, response.IsIsolated, requestedAt), func(err error) {
+			// A witness without a leader gives no answer that could be outdated. A comparison for each such response would fill a slow uplink.
+			isIsolatedAnswer := response.IsIsolated && !response.IsUnanswered()
+			r.viewer.awaitFreshView(r.viewer.getRequiredStart(request.Group, isIsolatedAnswer, requestedAt), func(err error) {
 				// A revoked witness may not know of its revocation, nor the client of the recovery that followed it.
 				if err == nil && r.viewer.isRetired(target) {
 					err = protocol.NewError(protocol.CodeNotWitness, "witness %s of group %d is revoked or has left", target, request.Group)

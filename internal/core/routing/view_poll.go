@@ -19,6 +19,10 @@ const (
 	maxPollGracePeriod = 5 * time.Second
 	// pollRepeatInterval is the wait before a poll asks the silent peers again, because a partition may have dropped its requests.
 	pollRepeatInterval = 3 * time.Second
+	// On a congested link a poll hedges only after congestedHedgeFactor typical reply times, because most late views are then still on their way.
+	congestedHedgeFactor = 3
+	// routesPerHedgeDelay elements of GetView.KnownRoutes, of 6 bytes each, pass an uplink of 100 kbit/s in one pollHedgeDelay.
+	routesPerHedgeDelay = 512
 	// maxAskedCount bounds the peers that one poll asks at once.
 	maxAskedCount = 64
 	// maxDenialCount is the number of denials after which a poll without a view tries no further peer.
@@ -62,22 +66,46 @@ type viewPoll struct {
 func (p *viewPoll) startPoll(askedCount int) {
 	r := p.viewer.reactor
 	p.graceTimer = r.NewTimer(p.finishPoll)
-	p.hedgeTimer = r.RunAfter(pollHedgeDelay, func() {
-		p.hedgeTimer.Reset(pollHedgeDelay)
+	p.hedgeTimer = r.NewTimer(func() {
 		if p.isExhaustive || len(p.connected)+p.confirmingCount < max(p.requiredCount, 1) {
 			p.askCandidates(len(p.asking))
 		}
 		if p.viewer.hasWaiters() || p.confirmingCount == 0 {
 			p.askAllCandidates()
 		}
+		p.hedgeTimer.Reset(p.getHedgeDelay())
 	})
-	p.repeatTimer = r.RunAfter(pollRepeatInterval, func() {
-		p.repeatTimer.Reset(pollRepeatInterval)
+	p.repeatTimer = r.NewTimer(func() {
+		p.repeatTimer.Reset(p.getRepeatDelay())
 		for _, candidate := range p.asking {
 			p.sendRequest(candidate)
 		}
 	})
 	p.askCandidates(askedCount)
+	p.hedgeTimer.Reset(p.getHedgeDelay())
+	p.repeatTimer.Reset(p.getRepeatDelay())
+}
+
+// getHedgeDelay keeps a poll from answering the congestion of its own link with further requests.
+// It only delays those requests: the poll still asks every candidate that it would ask on a fast link.
+func (p *viewPoll) getHedgeDelay() time.Duration {
+	r := p.viewer.reactor
+	switch {
+	case r.IsCongested():
+		return min(congestedHedgeFactor*r.GetLatency()+p.getUploadDuration(), maxPollGracePeriod)
+	case p.viewer.hasWaiters():
+		return pollHedgeDelay
+	}
+	return pollHedgeDelay + p.getUploadDuration()
+}
+
+func (p *viewPoll) getRepeatDelay() time.Duration {
+	return max(pollRepeatInterval, p.getHedgeDelay()) + 2*p.getUploadDuration()
+}
+
+// getUploadDuration returns how long the unanswered requests occupy the slowest supported uplink.
+func (p *viewPoll) getUploadDuration() time.Duration {
+	return time.Duration(len(p.asking)*len(p.request.KnownRoutes)/routesPerHedgeDelay) * pollHedgeDelay
 }
 
 // askCandidates asks up to count more. The addresses of one peer are tried one after another.
@@ -120,7 +148,8 @@ func (p *viewPoll) askAllCandidates() {
 
 func (p *viewPoll) sendRequest(candidate Contact) {
 	request := *p.request
-	request.OmitsContacts = len(p.views) >= comparedPeerCount
+	// The contacts are most of a small view, and each comparison renews them, so a fetch of routes needs none.
+	request.OmitsContacts = len(p.views) >= comparedPeerCount || len(request.Groups) > 0
 	reactor.Call(p.viewer.reactor, candidate.ID, &request, viewTimeout, func(view *protocol.View, err error) {
 		if p.done != nil && slices.Contains(p.asking, candidate) {
 			p.handleReply(peerView{candidate, view}, err)

@@ -128,8 +128,16 @@ func (v *viewer) compareSoon(done func(error)) {
 		v.waiters = append(v.waiters, done)
 	}
 	if !v.isComparing {
-		v.timer.RunWithin(v.finishedAt + minComparisonInterval - v.reactor.GetNow())
+		v.timer.RunWithin(v.finishedAt + v.getMinInterval() - v.reactor.GetNow())
 	}
+}
+
+// getMinInterval returns the pause before a comparison that a failure requests. On a congested link those comparisons would cause further failures.
+func (v *viewer) getMinInterval() time.Duration {
+	if v.reactor.IsCongested() {
+		return comparisonInterval / 2
+	}
+	return minComparisonInterval
 }
 
 // getRequiredStart returns the earliest start of a comparison that can vouch for the answer to a request.

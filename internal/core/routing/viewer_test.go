@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -195,7 +194,7 @@ func TestSweepAddsRoutesToAComparisonOnlyAfterAnIsolatedAnswer(t *testing.T) {
 }
 
 // The comparison is queued behind the calls of a listing or a sweep, so no reply arrives within their timeout.
-func TestKnownIssueComparisonOfManyRoutesFillsASlowUplink(t *testing.T) {
+func TestComparisonOfManyRoutesFitsASlowUplink(t *testing.T) {
 	const groupCount, contactCount, uplinkRate, replyTimeout = 1024, 12, 100_000 / 8, 6 * time.Second
 	f := newClientFixture()
 	f.viewer.table = directory.NewTable(directory.Archive{GroupCount: groupCount})
@@ -209,9 +208,7 @@ func TestKnownIssueComparisonOfManyRoutesFillsASlowUplink(t *testing.T) {
 	for ; f.now < replyTimeout; f.now += pollHedgeDelay {
 		f.reactor.Flush()
 	}
-	var violation error
-	if duration := time.Duration(f.routeByteCount) * time.Second / uplinkRate; duration > replyTimeout {
-		violation = fmt.Errorf("the requests of one comparison occupy the uplink for %s", duration)
+	if duration := time.Duration(f.routeByteCount) * time.Second / uplinkRate; duration > replyTimeout || f.routeRequestCount < contactCount {
+		t.Errorf("%d requests of one comparison occupy the uplink for %s, expected %d within %s", f.routeRequestCount, duration, contactCount, replyTimeout)
 	}
-	testassert.ExpectKnownIssue(t, violation)
 }

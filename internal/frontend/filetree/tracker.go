@@ -29,6 +29,8 @@ type Summary struct {
 	FoundCount int64 // Files found so far, including those that are not yet processed.
 	Counts     [outcomeCount]int64
 	ByteCount  int64 // Of the copied or verified documents.
+	// IsPartial means that Verify has stopped early or lacks a part of the listing, so that Counts omits an unknown number of documents.
+	IsPartial bool
 }
 
 // GetProcessedCount returns the number of files that have an outcome.
@@ -46,6 +48,7 @@ type Tracker struct {
 
 	foundCount, byteCount atomic.Int64
 	counts                [outcomeCount]atomic.Int64
+	isPartial             atomic.Bool
 
 	mutex     sync.Mutex
 	onFailure func(path string, err error)
@@ -63,6 +66,7 @@ func (t *Tracker) GetSummary() (summary Summary) {
 		summary.Counts[outcome] = t.counts[outcome].Load()
 	}
 	summary.ByteCount, summary.FoundCount = t.byteCount.Load(), t.foundCount.Load()
+	summary.IsPartial = t.isPartial.Load()
 	return summary
 }
 

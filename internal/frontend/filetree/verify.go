@@ -60,7 +60,9 @@ func Verify(ctx context.Context, archive *client.Client, options VerifyOptions, 
 	for _, info := range job.unmatched.Range {
 		tracker.recordSuccess(OutcomeExtra, info.(client.Info).Size)
 	}
-	return cmp.Or(ctx.Err(), err)
+	err = cmp.Or(ctx.Err(), err)
+	tracker.isPartial.Store(err != nil)
+	return err
 }
 
 func (j *verifier) readDocuments(ctx context.Context) error {

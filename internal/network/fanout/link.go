@@ -15,11 +15,6 @@ const (
 	// maxIdleDelay is by how much a ping may be slower than the fastest answer on a link without a queue.
 	// It is below the queue of a slow home router.
 	maxIdleDelay = 100 * time.Millisecond
-	// maxCalmDelay is by how much a ping may be slower than the fastest answer on a link that loses no packet.
-	// It exceeds the difference between the round trips to two continents.
-	maxCalmDelay = 400 * time.Millisecond
-	// calmPeriod is how long the link must have been calm before a failure, so that a handshake that lost packets could catch up.
-	calmPeriod = 6 * time.Second
 	// maxGapDivisor bounds the time without a confirmation to a part of an attempt. The rest leaves a live target ample time to answer.
 	maxGapDivisor = 3
 	// maxProbeTargetCount bounds one round of pings. A session remembers no more senders.
@@ -30,10 +25,8 @@ const (
 type linkState struct {
 	// confirmedAt is the latest time at which a request was sent that has been answered.
 	confirmedAt time.Time
-	// congestedAt is the time of the latest reply that was late while pings were queueing.
+	// congestedAt is the time of the latest reply that was late while pings were queueing, or of the latest failure beside silent pings.
 	congestedAt time.Time
-	// disturbedAt is the time of the latest answered ping that exceeded maxCalmDelay, or congestedAt if that is later.
-	disturbedAt time.Time
 	// minDelay is the time of the fastest answer, or zero before the first.
 	minDelay time.Duration
 	attempts map[*attempt]struct{}
@@ -70,16 +63,15 @@ func (l *linkState) beginAttempt() *attempt {
 
 func (l *linkState) endAttempt(ended *attempt) { delete(l.attempts, ended) }
 
-// wasResponsive reports whether a live target would have answered an attempt that lasted for duration.
+// wasResponsive reports whether other peers have answered promptly throughout an attempt that lasted for duration.
 func (l *linkState) wasResponsive(failed *attempt, duration time.Duration) bool {
 	l.updateGap(failed)
 	// A gap spans two round trips on any link: the last confirmation is one old when it arrives, and the next needs another.
 	maxGap := max(duration/maxGapDivisor, maxPromptDelay+2*l.minDelay)
-	return failed.longestGap <= maxGap && time.Since(l.congestedAt) > min(time.Since(failed.startedAt), calmPeriod)
+	return failed.longestGap <= maxGap
 }
 
-// isCalm reports whether no reply or ping has been delayed for period.
-func (l *linkState) isCalm(period time.Duration) bool { return time.Since(l.disturbedAt) > period }
+func (l *linkState) wasCongested(period time.Duration) bool { return time.Since(l.congestedAt) <= period }
 
 func (l *linkState) updateGap(running *attempt) {
 	running.longestGap = max(running.longestGap, min(time.Since(l.confirmedAt), time.Since(running.startedAt)))
@@ -113,16 +105,21 @@ func (l *linkState) recordReply(sentAt time.Time) (isCongested bool) {
 	delay := l.recordAnswer(sentAt)
 	isCongested = delay > l.minDelay+maxPromptDelay && l.isQueueing()
 	if isCongested {
-		l.congestedAt, l.disturbedAt = time.Now(), time.Now()
+		l.congestedAt = time.Now()
 	}
 	return isCongested
 }
 
+// recordSilence reports whether congestion has accompanied a failed attempt that lasted for duration.
+func (l *linkState) recordSilence(failed *attempt, duration time.Duration) (isCongested bool) {
+	if !l.wasResponsive(failed, duration) {
+		l.congestedAt = time.Now()
+	}
+	return l.wasCongested(duration)
+}
+
 func (l *linkState) recordProbe(sentAt time.Time) {
 	l.probeDelay = l.recordAnswer(sentAt)
-	if l.probeDelay > l.minDelay+maxCalmDelay {
-		l.disturbedAt = time.Now()
-	}
 	l.roundStartedAt, l.unansweredSince, l.roundSize = time.Time{}, time.Time{}, 0
 }
 

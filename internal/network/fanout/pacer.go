@@ -16,8 +16,14 @@ import (
 )
 
 const (
-	// maxAttemptCount bounds the attempts of one call on a link that delivers some answers, but stays too slow to prove a failure.
-	maxAttemptCount = 6
+	// retryPeriodFactor times the stall timeout bounds the retries of one call on a link that delivers answers, but stays too congested
+	// to prove a failure. By default that is 5 minutes, which outlasts a sweep over 1,024 groups at 100 kbit/s.
+	retryPeriodFactor = 10
+	// Congestion can starve one connection while pings pass on others, and its effects last: a dial that has lost packets blocks
+	// its peer for 10 s, and only then can another begin. So the silence of a peer within congestionAftermath of congestion proves nothing.
+	congestionAftermath = 16 * time.Second
+	// From attempt persistentAttemptCount on, prompt pings prove the failure of a group, because the retries to failed groups can congest a slow link for good.
+	persistentAttemptCount = 4
 	// minRetryDelay outlasts the transport's backoff after a failed dial, during which a call fails at once.
 	minRetryDelay = time.Second
 )
@@ -84,22 +90,31 @@ func NewPacer(prober Prober) *Pacer {
 func (p *Pacer) RunCall(ctx context.Context, call Call) error {
 	stall := p.beginCall(call.StallTimeout)
 	defer p.endCall()
+	var firstFailureAt time.Time
 	for attemptCount := 1; ; attemptCount++ {
 		isConclusive, err := p.runAttempt(ctx, call, stall, attemptCount)
 		if isConclusive {
 			return err
 		}
-		if attemptCount == maxAttemptCount || !p.waitForRetry(ctx, stall) {
+		if attemptCount == 1 {
+			firstFailureAt = time.Now()
+		}
+		if time.Since(firstFailureAt) > getRetryPeriod(call) || !p.waitForRetry(ctx, stall) {
 			return newNotReachedError(call.Target, ctx.Err())
 		}
 	}
+}
+
+// getRetryPeriod lets a call with a short timeout outlast the aftermath of one brief congestion.
+func getRetryPeriod(call Call) time.Duration {
+	return max(retryPeriodFactor*min(call.StallTimeout, time.Hour), 2*congestionAftermath)
 }
 
 // IsCongested reports whether replies have recently been late because of this machine's own traffic.
 func (p *Pacer) IsCongested(period time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return time.Since(p.link.congestedAt) < period
+	return p.link.wasCongested(period)
 }
 
 func newNotReachedError(target string, contextErr error) error {
@@ -128,30 +143,34 @@ func (p *Pacer) runAttempt(ctx context.Context, call Call, stall stallLimit, att
 	err = call.Send(attemptContext)
 	cancel()
 	endedAt := time.Now()
+	duration := endedAt.Sub(attempt.startedAt)
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	defer p.link.endAttempt(attempt)
-	isCongested := err == nil && p.link.recordReply(attempt.startedAt) || isSilence(err) && !p.link.wasResponsive(attempt, endedAt.Sub(attempt.startedAt))
+	isCongested := false
+	if err == nil {
+		isCongested = p.link.recordReply(attempt.startedAt)
+	} else if isSilence(err) {
+		isCongested = p.link.recordSilence(attempt, duration)
+	}
 	if call.Queue != QueueNone {
 		p.windows[call.Queue].finishCall(err == nil, isCongested)
 	}
 	if !isSilence(err) || call.IsKnownAbsent {
 		return true, err
 	}
-	// A refused connection fails at once, also if the local network is down. Only a later answer from elsewhere tells the difference.
-	if ctx.Err() == nil {
-		p.startProbes()
-	}
-	isConfirmed := p.waitUntil(ctx, stall, func() bool { return !p.link.confirmedAt.Before(endedAt) })
-	duration := endedAt.Sub(attempt.startedAt)
 	if ctx.Err() != nil { // No retry is possible, so the evidence up to now has to do.
-		return p.link.wasResponsive(attempt, duration), err
+		return !isCongested, err
 	}
-	// A link that loses packets can starve one connection while pings pass on others. So a failure beside delayed pings needs a second attempt.
-	// If that one fails early, it may only have joined the dial of the first, and needs a third.
-	isRepeated := attemptCount > 2 || attemptCount == 2 && duration >= call.ReplyTimeout
-	return isConfirmed && p.link.wasResponsive(attempt, duration) && (isRepeated || p.link.isCalm(calmPeriod)), err
+	// A refused connection fails at once, also if the local network is down. Only a later answer from elsewhere tells the difference.
+	p.startProbes()
+	isConfirmed := p.waitUntil(ctx, stall, func() bool { return !p.link.confirmedAt.Before(endedAt) })
+	isCalm := !p.link.wasCongested(congestionAftermath)
+	if protocol.GetCode(err) == protocol.CodeNoMajority { // Any witness would have passed the request on, so one starved connection does not matter.
+		isCalm = isCalm || !p.link.wasCongested(duration) || attemptCount >= persistentAttemptCount
+	}
+	return isConfirmed && isCalm && p.link.wasResponsive(attempt, duration), err
 }
 
 // acquireSlot returns false if ctx ends or the link stalls first.
@@ -180,7 +199,7 @@ func (p *Pacer) waitForRetry(ctx context.Context, stall stallLimit) bool {
 	startedAt := time.Now()
 	return p.waitUntil(ctx, stall, func() bool {
 		waitDuration := time.Since(startedAt)
-		return waitDuration >= minRetryDelay && (p.link.isCalm(minRetryDelay) || waitDuration > stall.timeout)
+		return waitDuration >= minRetryDelay && (!p.link.wasCongested(minRetryDelay) || waitDuration > stall.timeout)
 	})
 }
 

@@ -151,3 +151,21 @@ func TestImmediateFailureNeedsALaterAnswer(t *testing.T) {
 		})
 	}
 }
+
+// After a stall the pings pass again, while the dial to one peer still waits for its retransmission.
+func TestPeerIsNotBlamedForADialThatAStallHasStarved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, dialEndsAt := &modelLink{roundTrip: time.Millisecond}, time.Now().Add(15*time.Second)
+		link.stallFor(-time.Second, 5*time.Second)
+		send := func(ctx context.Context) error {
+			if concurrency.SleepUntil(ctx, dialEndsAt) != nil {
+				return protocol.NewError(protocol.CodeUnreachable, "no reply")
+			}
+			return nil
+		}
+		if err := NewPacer(link).RunCall(t.Context(), Call{ReplyTimeout: testReplyTimeout, StallTimeout: testStallTimeout, Send: send}); err != nil {
+			t.Errorf("the call has the error %v, expected none", err)
+		}
+		time.Sleep(2 * testStallTimeout)
+	})
+}

@@ -353,3 +353,14 @@ func TestImportTakesNoIdleLinkForDead(t *testing.T) {
 	cli.Run(t.Context(), []string{"import", source, "b", "--timeout", "5s", "--profile", cluster.GetClientProfilePath()}, nil, t.Output(), stderr)
 	harness.ExpectOutputText(t, strings.Join(stderr.lines, ""), "because their holders do not answer")
 }
+
+func TestVerifySaysThatItsCountsOmitAnUnavailableGroup(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	harness.StoreGeneratedDocuments(cluster, 20)
+	if output := cluster.RunCommand("verify", "papers", "--json").ExpectExitCode(0); !strings.Contains(output.Stdout, `"is_partial":false`) {
+		t.Errorf("verify printed %s, expected a complete result", output.Stdout)
+	}
+	harness.KillEachPeer(cluster.GetWitnesses(0)[1:])
+	harness.ExpectOutputText(t, cluster.RunCommand("verify", "papers", "--timeout", "3s").ExpectExitCode(4).Stdout, "INCOMPLETE", "not reached")
+}
