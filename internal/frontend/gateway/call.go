@@ -12,6 +12,7 @@ import (
 	"github.com/rclone/gofakes3"
 
 	"custody/client"
+	"custody/internal/frontend/gateway/compat"
 	"custody/internal/frontend/gateway/payload"
 )
 
@@ -31,11 +32,9 @@ type call struct {
 	query        url.Values
 	operation    operation
 	bucket, key  string
-	caller       callerID
+	guarded      compat.Request // What the hooks of the guard know of the call.
 	response     *responseWriter
-	startedAt    time.Time
-	signedAt     time.Time // On the client's clock.
-	invocationID string    // The same in all attempts of one call of an Amazon SDK; otherwise empty.
+	invocationID string // The same in all attempts of one call of an Amazon SDK; otherwise empty.
 
 	// From the handler to the backend.
 	body            *payload.Reader // nil unless method is PUT or POST.
@@ -43,7 +42,6 @@ type call struct {
 	conditions      writeConditions
 	readConditions  readConditions // Of the object that the call reads: its own, or the source of a copy.
 	ifRange         string         // The If-Range header of GetObject; empty if absent.
-	hasRange        bool
 
 	// About the attempts of a write. See retries.go.
 	writeID       string         // The same in all attempts of one write; empty if they cannot be recognized.
@@ -60,10 +58,7 @@ type call struct {
 
 	// From the backend to itself and to the response.
 	sourceVersion client.Version // The version on which a copy's conditions were evaluated.
-	// hasPlaceholderSource tells that the caller may know the source of its copy by a placeholder.
-	hasPlaceholderSource bool
-	sourceName           string
-	hasForeignPart       bool // Of the upload that the call completes. See staging.Upload.
+	sourceName    string
 	// replacedVersion, if not zero, is the version of the destination from which the call has copied.
 	replacedVersion client.Version
 	copyResult      *client.Info      // Of a successful CopyObject.
@@ -75,8 +70,16 @@ type call struct {
 
 func (c *call) getName() string { return joinName(c.bucket, c.key) }
 
-// isCopy reports whether the call stores contents that another object has supplied.
-func (c *call) isCopy() bool { return c.operation == copyObject || c.hasForeignPart }
+// setTarget requires operation and query.
+func (c *call) setTarget(path string) {
+	c.bucket, c.key = splitPath(path)
+	c.guarded.Operation, c.guarded.IsCopy = guardedOperations[c.operation], c.operation == copyObject
+	c.guarded.Name, c.guarded.ListedPrefix = c.getName(), joinName(c.bucket, c.query.Get("prefix"))
+}
+
+var guardedOperations = map[operation]compat.Operation{
+	headObject: compat.HeadObject, getObject: compat.GetObject, listObjects: compat.ListObjects, deleteObject: compat.DeleteObject,
+}
 
 type callKey struct{}
 
@@ -86,7 +89,7 @@ func getCall(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 func (c *call) adaptHeaders(request *http.Request) error {
 	header := request.Header
 	normalizeCopySource(header)
-	c.signedAt, _ = time.Parse("20060102T150405Z", header.Get("X-Amz-Date")) // The header may be absent.
+	c.guarded.SignedAt, _ = time.Parse("20060102T150405Z", header.Get("X-Amz-Date")) // The header may be absent.
 	switch c.operation {
 	case createBucket:
 		for name := range header {
@@ -102,7 +105,8 @@ func (c *call) adaptHeaders(request *http.Request) error {
 		c.conditions, c.objectChecksum = takeWriteConditions(header), takeObjectChecksum(header)
 	case getObject, headObject:
 		c.readConditions, c.ifRange = takeReadConditions(header, ""), header.Get("If-Range")
-		if c.hasRange = header.Get("Range") != ""; c.hasRange {
+		c.guarded.HasRange = header.Get("Range") != ""
+		if c.guarded.HasRange {
 			request.Method = http.MethodGet // gofakes3 evaluates Range only for GET. net/http still sends no body.
 		}
 	}

@@ -116,7 +116,7 @@ func (b *backend) assembleUpload(ctx context.Context, id staging.UploadID) (clie
 		return client.Info{}, err
 	}
 	options.CustomETag, options.Finalize = current.completion.computeETag(), recordChecksum(body)
-	current.replacedVersion, current.hasForeignPart = upload.GetReplacedVersion(), upload.HasForeignPart.Load()
+	current.replacedVersion, current.guarded.IsCopy = upload.GetReplacedVersion(), upload.HasForeignPart.Load()
 	return b.storeObject(ctx, body, options)
 }
 

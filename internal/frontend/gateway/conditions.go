@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"regexp"
 	"strings"
 	"time"
 
 	"github.com/rclone/gofakes3"
 
 	"custody/client"
+	"custody/internal/frontend/gateway/compat"
 )
 
 // writeConditions holds the conditional headers of a write. The witness group evaluates them
@@ -28,26 +28,18 @@ func takeWriteConditions(header http.Header) writeConditions {
 	return conditions
 }
 
-// resticKeyPattern captures the repository of a key file. "restic init" stores one before config, and it can hide the existing key.
-var resticKeyPattern = regexp.MustCompile("(?s)^(.*/)keys/[0-9a-f]{64}$")
-
 // resolveConditions returns the precondition of the call's write. It translates an ETag into the version that has it now.
 func (b *backend) resolveConditions(ctx context.Context, name string, metadata map[string]string) (client.Precondition, error) {
 	current := getCall(ctx)
 	conditions := current.conditions
-	if match := resticKeyPattern.FindStringSubmatch(name); match != nil && b.failedListings.isBlind(current.caller, match[1]+"config") {
-		return client.Precondition{}, gofakes3.ErrorMessage(errOperationAborted, "this client's last lookup of the repository's config failed: repeat the command")
-	}
 	switch {
 	case conditions.ifMatch != "":
 	case conditions.ifNoneMatch != "":
 		return client.RequireAbsence(), nil
 	case current.replacedVersion != 0:
 		return client.RequireVersion(current.replacedVersion), nil
-	case b.failedListings.isBlind(current.caller, name), b.observedLookups.isUnverifiedWrite(current, metadata):
-		return client.RequireAbsence(), nil
 	default:
-		return client.Precondition{}, nil
+		return b.guard.GetStorePrecondition(&current.guarded, metadata), nil
 	}
 	record, err := b.client.StatRecord(ctx, name)
 	if err == nil && (conditions.ifNoneMatch != "" || !matchVersion(conditions.ifMatch, &record.Info)) {
@@ -68,7 +60,7 @@ func (b *backend) explainConflict(ctx context.Context, name string, cause error)
 	case current.conditions.ifNoneMatch != "":
 		return cause
 	case current.replacedVersion == 0:
-		return b.refuseBlindWrite(current)
+		return b.guard.RefuseWrite(&current.guarded)
 	}
 	if current.sourceName == name {
 		if record, err := b.client.StatRecord(ctx, name); err == nil && current.readConditions.evaluate(&record) != "" {
@@ -76,16 +68,6 @@ func (b *backend) explainConflict(ctx context.Context, name string, cause error)
 		}
 	}
 	return gofakes3.ErrorMessage(errConditionalConflict, "a concurrent write replaced or deleted the object; retry")
-}
-
-// refuseBlindWrite records that the caller is told of an object that it may not know, and returns the error for that.
-func (b *backend) refuseBlindWrite(current *call) error {
-	b.observedLookups.recordRefusal(current)
-	if !current.isCopy() {
-		b.failedListings.recordRefusal(lookup{current.caller, current.getName(), exactName})
-	}
-	return gofakes3.ErrorMessage(errOperationAborted,
-		"the object exists, and this client's last listing or HeadObject of it failed, or none has followed the start of the gateway: list its directory, and retry")
 }
 
 // readConditions holds the conditional headers of a read. gofakes3 would evaluate them after
@@ -128,7 +110,7 @@ func (c readConditions) evaluate(record *client.Record) gofakes3.ErrorCode {
 
 // matchVersion reports whether the If-Match value list names the version, by either of the ETags that it can have.
 func matchVersion(list string, info *client.Info) bool {
-	return matchETag(list, info.GetETag()) || matchETag(list, getPlaceholderETag(info))
+	return matchETag(list, info.GetETag()) || matchETag(list, compat.GetPlaceholderETag(info))
 }
 
 // matchETag reports whether the If-Match value list contains "*" or etag, with or without quotes.

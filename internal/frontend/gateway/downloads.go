@@ -5,26 +5,19 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net/http"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/rclone/gofakes3"
-
 	"custody/client"
+	"custody/internal/frontend/gateway/compat"
 )
 
 // A holder wipes a replaced version while it is being read. S3 clients take the early end of a response for a network
 // error, request the rest without a condition, and so join two versions. A download is therefore held in memory until
-// it is complete. If that takes too long or too much memory, its continuation is refused instead.
+// it is complete. If that takes too long or too much memory, the guard refuses its continuation instead.
 
 const (
-	holdChunkSize         = 256 << 10
-	brokenDownloadTimeout = 2 * time.Minute
-	// unnoticedBreakTimeout covers a client whose consumer is paused, and which meets the break only when it reads again.
-	unnoticedBreakTimeout  = 24 * time.Hour
-	maxBrokenDownloadCount = 1024
+	holdChunkSize = 256 << 10
 	// overloadRetryDelay covers a read that its holder already or still counts while it is not in the downloadTable.
 	overloadRetryDelay = time.Second
 )
@@ -32,7 +25,7 @@ const (
 // download is the body of one GetObject response.
 type download struct {
 	backend   *backend
-	caller    callerID
+	request   compat.Request // A copy, because the handler clears the call.
 	reader    *client.Reader
 	source    io.Reader // The held bytes, and then the rest of reader.
 	heldSize  int64     // Acquired from backend.heldBytes.
@@ -43,25 +36,20 @@ type download struct {
 
 // startDownload holds the contents of reader until they end or deadline passes. It closes reader if it fails.
 func (b *backend) startDownload(current *call, reader *client.Reader, deadline time.Time) (*download, error) {
-	d := &download{backend: b, caller: current.caller, reader: reader, response: current.response}
+	d := &download{backend: b, request: current.guarded, reader: reader, response: current.response}
 	b.downloads.addDownload(reader.Name)
 	var err error
-	switch isConditional := current.readConditions.ifMatch != "" || current.ifRange != ""; {
-	case !isConditional && b.downloads.refuseContinuation(current.caller, reader):
-		err = gofakes3.ErrorMessagef(gofakes3.ErrPreconditionFailed,
-			"the object was replaced during a download by this client, which this request may continue: send If-Match, or wait for %s", brokenDownloadTimeout)
-	case !isConditional && b.descriptions.isUnexpected(current, reader):
-		err = gofakes3.ErrorMessage(gofakes3.ErrPreconditionFailed,
-			"this request may continue the download of an earlier version: start the download again, list the object, or send If-Match")
-	default:
+	if isConditional := current.readConditions.ifMatch != "" || current.ifRange != ""; !isConditional {
+		err = b.guard.CheckDownload(&current.guarded, reader)
+	}
+	if err == nil {
 		err = d.holdContents(deadline)
 	}
 	if err != nil {
 		_ = d.Close()
 		return nil, err
 	}
-	b.descriptions.recordDownload(current, &reader.Info)
-	b.observedLookups.recordLookup(current, http.StatusOK) // The next request of the caller can precede the end of this one.
+	b.guard.RecordDownload(&current.guarded, &reader.Info)
 	return d, nil
 }
 
@@ -91,47 +79,26 @@ func (d *download) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// getBreakTimeout returns for how long the caller may continue a download that is being closed, or zero.
-func (d *download) getBreakTimeout() time.Duration {
-	isIncomplete := d.sentSize > 0 && d.sentSize < d.reader.Length
-	switch {
-	case d.caller.isRclone() && (d.response.hasStalled || d.hasFailed):
-		return unnoticedBreakTimeout
-	case d.response.hasStalled:
-		return recentVersionAge // Every read by the caller is affected, not only that of the rest.
-	case d.hasFailed, d.caller.isRclone() && isIncomplete:
-		return brokenDownloadTimeout
-	}
-	return 0 // Other clients close a response early on purpose, and read the next version without a condition.
+func (d *download) describeEnd() compat.DownloadEnd {
+	return compat.DownloadEnd{SentSize: d.sentSize, HasFailed: d.hasFailed, HasStalled: d.response.hasStalled}
 }
 
 func (d *download) Close() error {
-	if timeout := d.getBreakTimeout(); timeout > 0 {
-		d.backend.downloads.recordBreak(d.caller, d.reader, d.sentSize, timeout)
-	}
+	d.backend.guard.RecordDownloadEnd(&d.request, d.reader, d.describeEnd())
 	d.backend.heldBytes.Release(d.heldSize)
 	d.backend.downloads.removeDownload(d.reader.Name)
 	return d.reader.Close()
 }
 
-// downloadTable has the running downloads, and those that have recently ended early. The zero value is ready for use.
+// downloadTable has the running downloads. The zero value is ready for use.
 type downloadTable struct {
 	mutex   sync.Mutex
 	running map[string]*runningDownloads // By name.
-	broken  []brokenDownload
 }
 
 type runningDownloads struct {
 	count int
 	ended chan struct{} // Closed and replaced when one of them ends.
-}
-
-type brokenDownload struct {
-	caller              callerID
-	object              client.ObjectID
-	version             client.Version
-	start, sentEnd, end int64 // Offsets in the object.
-	expiresAt           time.Time
 }
 
 func (t *downloadTable) addDownload(name string) {
@@ -183,45 +150,4 @@ func (t *downloadTable) awaitAllDownloads(ctx context.Context, name string, time
 	for isRunning := true; isRunning; {
 		isRunning = t.awaitOtherDownload(ctx, name)
 	}
-}
-
-// recordBreak drops the breaks that expire first if the table is full.
-func (t *downloadTable) recordBreak(caller callerID, reader *client.Reader, sentSize int64, timeout time.Duration) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.removeExpiredBreaks()
-	if len(t.broken) >= maxBrokenDownloadCount {
-		slices.SortFunc(t.broken, func(a, b brokenDownload) int { return b.expiresAt.Compare(a.expiresAt) })
-		t.broken = t.broken[:maxBrokenDownloadCount/2]
-	}
-	t.broken = append(t.broken, brokenDownload{
-		caller: caller, object: reader.ObjectID, version: reader.Version, expiresAt: time.Now().Add(timeout),
-		start: reader.Offset, sentEnd: reader.Offset + sentSize, end: reader.Offset + reader.Length,
-	})
-}
-
-func (t *downloadTable) removeExpiredBreaks() {
-	now := time.Now()
-	t.broken = slices.DeleteFunc(t.broken, func(broken brokenDownload) bool { return now.After(broken.expiresAt) })
-}
-
-// refuseContinuation reports whether the bytes of reader could be joined with those of another version.
-// The client has then noticed the break, which therefore expires soon.
-func (t *downloadTable) refuseContinuation(caller callerID, reader *client.Reader) (isRefused bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	now := time.Now()
-	for index := range t.broken {
-		broken := &t.broken[index]
-		if broken.object != reader.ObjectID || broken.caller != caller || broken.version == reader.Version || now.After(broken.expiresAt) {
-			continue
-		}
-		// rclone requests exactly the rest. boto3 requests the whole object, and writes it
-		// over its partial file without truncating that, or appends it to a pipe.
-		isRest := max(broken.start, 1) <= reader.Offset && reader.Offset <= broken.sentEnd && reader.Offset+reader.Length >= min(broken.end, reader.Size)
-		if isRest || !caller.isRclone() {
-			broken.expiresAt, isRefused = now.Add(min(broken.expiresAt.Sub(now), brokenDownloadTimeout)), true
-		}
-	}
-	return isRefused
 }

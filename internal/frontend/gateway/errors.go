@@ -9,6 +9,7 @@ import (
 	"github.com/rclone/gofakes3"
 
 	"custody/client"
+	"custody/internal/frontend/gateway/compat"
 	"custody/internal/frontend/gateway/listing"
 	"custody/internal/frontend/gateway/payload"
 	"custody/internal/frontend/gateway/staging"
@@ -19,9 +20,8 @@ const (
 	errAccessDenied        gofakes3.ErrorCode = "AccessDenied"
 	errConditionalConflict gofakes3.ErrorCode = "ConditionalRequestConflict"
 	errListingTooLarge     gofakes3.ErrorCode = "ListingTooLarge"
-	errOperationAborted    gofakes3.ErrorCode = "OperationAborted"
 	errOutcomeUnknown      gofakes3.ErrorCode = "OutcomeUnknown"
-	errServiceUnavailable  gofakes3.ErrorCode = "ServiceUnavailable"
+	errServiceUnavailable                     = compat.ErrServiceUnavailable
 )
 
 // extendedStatuses has the HTTP status of each code for which gofakes3 would send 500.
@@ -29,7 +29,7 @@ var extendedStatuses = map[gofakes3.ErrorCode]int{
 	errAccessDenied:                  http.StatusForbidden,
 	errConditionalConflict:           http.StatusConflict,
 	errListingTooLarge:               http.StatusBadRequest,
-	errOperationAborted:              http.StatusConflict,
+	compat.ErrOperationAborted:       http.StatusConflict,
 	errOutcomeUnknown:                http.StatusServiceUnavailable,
 	errServiceUnavailable:            http.StatusServiceUnavailable,
 	payload.ErrContentSHA256Mismatch: http.StatusBadRequest,

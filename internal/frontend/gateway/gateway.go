@@ -2,6 +2,7 @@
 //
 // gofakes3 verifies request signatures, routes calls and encodes XML. The handler in front of it admits only the requests
 // that it fully understands, answers retries and verifies bodies. The backend behind it maps each call to the public client package.
+// Both treat all callers alike: package compat has every rule that depends on the S3 client.
 package gateway
 
 import (
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"custody/client"
+	"custody/internal/frontend/gateway/compat"
 	"custody/internal/frontend/gateway/listing"
 	"custody/internal/frontend/gateway/staging"
 	"custody/internal/frontend/webserver"
@@ -61,14 +63,10 @@ type backend struct {
 	spoolBytes *semaphore.Weighted
 	heldBytes  *semaphore.Weighted
 	// markerSuffix ends each marker that may continue a snapshot of this process.
-	markerSuffix     string
-	failedListings   failedListingTable
-	failedHeads      failedHeadTable
-	observedLookups  observedLookupTable
-	downloads        downloadTable
-	openingReads     downloadTable // Reads that their holder has not answered yet.
-	descriptions     descriptionTable
-	falseComparisons falseComparisonTable
+	markerSuffix string
+	downloads    downloadTable
+	openingReads downloadTable // Reads that their holder has not answered yet.
+	guard        *compat.Guard
 	// forgetUpload makes gofakes3 discard its own record of an upload.
 	forgetUpload func(*staging.Upload)
 }
@@ -83,7 +81,7 @@ func Serve(ctx context.Context, listener *webserver.Listener, config Config) err
 	storage := &backend{
 		client: config.Client, buckets: newBucketCache(config.Client), markerSuffix: newMarkerSuffix(),
 		spoolBytes: semaphore.NewWeighted(maxSpooledSize), heldBytes: semaphore.NewWeighted(maxHeldSize),
-		observedLookups: observedLookupTable{startedAt: time.Now()},
+		guard: compat.NewGuard(config.Client),
 	}
 	library := gofakes3.New(storage,
 		gofakes3.WithMetadataSizeLimit(maxMetadataSize),

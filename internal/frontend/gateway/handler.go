@@ -7,13 +7,13 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/rclone/gofakes3"
 	"github.com/rclone/gofakes3/signature"
 	"golang.org/x/sync/semaphore"
 
 	"custody/client"
+	"custody/internal/frontend/gateway/compat"
 	"custody/internal/frontend/gateway/payload"
 )
 
@@ -28,10 +28,8 @@ type handler struct {
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	current := &call{
-		method: request.Method, logger: h.config.Logger, caller: getCallerID(request),
-		invocationID: request.Header.Get(invocationIDHeader), startedAt: time.Now(),
-	}
+	invocationID := request.Header.Get(invocationIDHeader)
+	current := &call{method: request.Method, logger: h.config.Logger, invocationID: invocationID, guarded: compat.NewRequest(request, invocationID)}
 	// A retained write token references the context, and must not keep the request's buffers alive through it.
 	defer func() { *current = call{} }()
 	defer current.endAttempt()
@@ -42,9 +40,7 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if err := h.serveCall(response, request, current); err != nil {
 		response.writeError(current.convertError(err))
 	}
-	h.backend.failedListings.recordLookup(current, cmp.Or(response.status, http.StatusOK))
-	h.backend.failedHeads.recordLookup(current, cmp.Or(response.status, http.StatusOK))
-	h.backend.observedLookups.recordLookup(current, cmp.Or(response.status, http.StatusOK))
+	h.backend.guard.RecordResponse(&current.guarded, cmp.Or(response.status, http.StatusOK))
 	response.finishResponse()
 	h.processors.recordRequest(max(request.ContentLength, 0) + response.sentSize)
 }
@@ -82,7 +78,7 @@ func (h *handler) admitRequest(request *http.Request, current *call) (err error)
 	if current.operation, err = findOperation(request, current.query); err != nil {
 		return err
 	}
-	current.bucket, current.key = splitPath(request.URL.Path)
+	current.setTarget(request.URL.Path)
 	if h.config.IsReadOnly && isModifying(request.Method) {
 		return gofakes3.ErrorMessage(errAccessDenied, "the gateway runs with a reader's profile; writing needs a writer's profile")
 	}

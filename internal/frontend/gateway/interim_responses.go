@@ -15,10 +15,9 @@ type interimSender struct {
 	header        http.Header // Of the final response. net/http would read its own map for each interim response.
 }
 
-// startInterimResponses requires that the request's body has been read. Only botocore, on which the aws CLI
-// is built, gets any: it skips each, whereas other clients may limit their number.
+// startInterimResponses requires that the request's body has been read.
 func (w *responseWriter) startInterimResponses() {
-	if w.interim != nil || !w.call.caller.isBotocore() {
+	if w.interim != nil || !w.call.guarded.AcceptsInterimResponses() {
 		return
 	}
 	sender := &interimSender{stop: make(chan struct{}), stopped: make(chan struct{}), header: w.Header().Clone()}

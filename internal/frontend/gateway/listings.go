@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"regexp"
@@ -14,7 +12,6 @@ import (
 	"github.com/rclone/gofakes3"
 
 	"custody/client"
-	"custody/internal/base/concurrency"
 	"custody/internal/frontend/gateway/listing"
 )
 
@@ -54,22 +51,18 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 	if token := current.query.Get("continuation-token"); token != "" && suffix == "" {
 		return nil, gofakes3.ErrorInvalidArgument("continuation-token", token, "expected the NextContinuationToken of an earlier page")
 	}
+	query, isFirstPage := listing.Query{Bucket: bucket, Prefix: prefix.Prefix, Delimiter: prefix.Delimiter}, request.Marker == ""
 	page, err := b.listings.GetPage(ctx, listing.Request{
-		Query:          listing.Query{Bucket: bucket, Prefix: prefix.Prefix, Delimiter: prefix.Delimiter},
+		Query:          query,
 		Marker:         markerKey,
 		MaxCount:       int(request.MaxKeys),
 		IsContinuation: suffix == b.markerSuffix,
 	})
-	switch {
-	case err != nil:
-	case len(page.Entries) == 0:
-		if err = b.buckets.confirmBucket(ctx, bucket); err == nil && current.caller.isRclone() && request.Marker == "" {
-			err = b.checkEmptyDirectory(ctx, bucket, prefix.Prefix)
-		}
-	case current.caller.isS3fs(): // An empty page is harmless, and precedes each rename onto a file.
-		err = b.checkFallbackLookup(ctx, bucket, prefix.Prefix)
-	case strings.HasSuffix("/"+prefix.Prefix, "/locks/"):
-		err = b.checkResticLocks(ctx, bucket, page.Entries)
+	if err == nil && len(page.Entries) == 0 {
+		err = b.buckets.confirmBucket(ctx, bucket)
+	}
+	if err == nil {
+		err = b.guard.CheckListing(ctx, &current.guarded, query, page, isFirstPage)
 	}
 	if err != nil {
 		return nil, current.convertError(err)
@@ -83,23 +76,11 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 		}
 		current.nextMarker = result.NextMarker
 	}
-	if depth, isKnown := map[string]scopeDepth{"": allNames, "/": directoryNames}[prefix.Delimiter]; isKnown {
-		scope := lookup{current.caller, joinName(bucket, prefix.Prefix), depth}
-		b.observedLookups.recordScope(scope)
-		if !page.IsTruncated {
-			b.failedListings.recordLastPage(scope, request.Marker == "")
-		}
-	}
+	b.guard.RecordListing(&current.guarded, query, page, isFirstPage)
 	for _, entry := range page.Entries {
 		if entry.IsCommonPrefix() {
 			result.AddPrefix(entry.Key)
 			continue
-		}
-		b.descriptions.recordEntry(current, joinName(bucket, entry.Key), entry)
-		b.failedListings.recordEntry(current.caller, joinName(bucket, entry.Key))
-		b.failedHeads.removeFailure(current.caller, joinName(bucket, entry.Key))
-		if current.caller.isRclone() && !b.descriptions.hasPlaceholder(entry.ETag) {
-			b.falseComparisons.recordTrueEntry(current.caller, joinName(bucket, entry.Key))
 		}
 		result.Add(&gofakes3.Content{
 			Key: entry.Key, ETag: quoteETag(entry.ETag), Size: entry.Size, StorageClass: gofakes3.StorageStandard,
@@ -114,50 +95,6 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 
 func isInvalidInXML(character rune) bool {
 	return character < ' ' && !strings.ContainsRune("\t\n\r", character)
-}
-
-// checkEmptyDirectory returns an error if an object has the name of the directory prefix. rclone 1.60 takes
-// its argument for a directory if its HeadObject fails, and would succeed with nothing as the source.
-func (b *backend) checkEmptyDirectory(ctx context.Context, bucket, prefix string) error {
-	key, isDirectory := strings.CutSuffix(prefix, "/")
-	if !isDirectory || key == "" {
-		return nil
-	}
-	// The gateway may have missed that failure. Unlike 1.60, rclone 1.73 stops after it, and sends invocation IDs. Its user agent may have no release.
-	if current := getCall(ctx); current.invocationID != "" && !b.failedListings.hasFailure(current.caller, joinName(bucket, key), false) {
-		return nil
-	}
-	_, err := b.client.StatRecord(ctx, joinName(bucket, key))
-	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) {
-		return nil
-	}
-	return cmp.Or(err, gofakes3.ErrorMessagef(errOperationAborted,
-		"%q is an object, expected a directory: repeat the command if it names that object, or else upgrade rclone", key))
-}
-
-var resticLockPattern = regexp.MustCompile("(^|/)locks/[0-9a-f]{64}$")
-
-// checkResticLocks returns an error if entries has an unreadable lock of restic, which may also list through rclone.
-// restic 0.14 ignores a lock that it cannot read, and would prune the packs of a running backup. It reports a failed listing.
-func (b *backend) checkResticLocks(ctx context.Context, bucket string, entries []listing.Entry) error {
-	const maxConcurrency = 16
-	return concurrency.VisitItems(ctx, entries, maxConcurrency, func(ctx context.Context, _ int, entry listing.Entry) error {
-		name := joinName(bucket, entry.Key)
-		if resticLockPattern.MatchString(entry.Key) && (b.descriptions.hasPlaceholder(entry.ETag) || b.isReadRefused(ctx, name)) {
-			return gofakes3.ErrorMessagef(errServiceUnavailable,
-				"the lock %q is unreadable: wait for its holder, or delete it with \"custody rm\" if its process has ended", name)
-		}
-		return nil
-	})
-}
-
-// isReadRefused also detects a holder that confirms its copy to a listing, but reaches no witness majority.
-func (b *backend) isReadRefused(ctx context.Context, name string) bool {
-	reader, err := b.client.Get(ctx, name, client.GetOptions{})
-	if err == nil {
-		_ = reader.Close()
-	}
-	return err != nil && !errors.Is(err, client.ErrNotFound)
 }
 
 // gatherEntries lets the witnesses collapse directories if the delimiter is a slash.
@@ -186,8 +123,7 @@ func (b *backend) gatherEntries(ctx context.Context, query listing.Query, builde
 }
 
 func (b *backend) newListingEntry(record *client.Record) listing.Entry {
-	b.descriptions.recordPlaceholder(record)
 	_, key, _ := strings.Cut(record.Name, "/")
-	info := getPublishedInfo(record)
+	info := b.guard.DescribeEntry(record)
 	return listing.Entry{Key: key, ETag: info.GetETag(), Size: info.Size, ModifiedAt: info.ModifiedAt.UnixMilli(), Version: uint64(info.Version)}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"github.com/rclone/gofakes3"
@@ -21,60 +20,20 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 	if err == nil && current.operation != headObject {
 		err = record.CheckDamage()
 	}
-	if errors.Is(err, client.ErrNotFound) && current.caller.isS3fs() {
-		if fallbackErr := b.checkFallbackLookup(ctx, bucket, key); fallbackErr != nil {
-			err = fallbackErr
-		} else if directory, isLastLookup := strings.CutSuffix(key, s3fsFolderSuffix); isLastLookup {
-			err = cmp.Or(b.checkDirectoryAbsence(ctx, joinName(bucket, directory+"/")), err)
-		}
+	if errors.Is(err, client.ErrNotFound) {
+		err = cmp.Or(b.guard.CheckAbsence(ctx, &current.guarded, joinName(bucket, key)), err)
 	}
 	if err != nil {
 		return nil, b.convertReadError(ctx, bucket, err)
 	}
-	if current.operation == headObject {
-		b.falseComparisons.recordLookup(current.caller, &record)
-		b.descriptions.recordPlaceholder(&record)
-		b.descriptions.recordLookup(current, &record.Info)
-	} else {
-		current.hasPlaceholderSource = b.descriptions.hasPlaceholder(getPlaceholderETag(&record.Info))
-	}
+	b.guard.RecordLookup(&current.guarded, &record)
 	current.sourceName, current.sourceVersion = record.Name, record.Version
 	return current.checkRecord(key, &record)
 }
 
-// s3fsFolderSuffix ends the key of the last HeadObject by which s3fs 1.90 looks a path up.
-const s3fsFolderSuffix = "_$folder$"
-
-// checkDirectoryAbsence returns an error unless no name has prefix. s3fs lists prefix next,
-// and returns the result of its last HeadObject if that listing is empty or fails.
-func (b *backend) checkDirectoryAbsence(ctx context.Context, prefix string) error {
-	for _, err := range b.client.ListDirectory(ctx, prefix) { // List would request pages of the whole subtree.
-		return cmp.Or(err, gofakes3.ErrorMessage(errOperationAborted, "the directory exists without a marker; list it"))
-	}
-	return nil
-}
-
-// checkFallbackLookup returns an error if key names a directory, and a file with that name may exist. s3fs asks for
-// the directory after its lookup of the file has failed, and believes the last answer. After a 404 it would open the file as empty.
-func (b *backend) checkFallbackLookup(ctx context.Context, bucket, key string) error {
-	fileKey := strings.TrimSuffix(strings.TrimSuffix(key, "/"), s3fsFolderSuffix)
-	if fileKey == key || fileKey == "" {
-		return nil
-	}
-	record, err := b.client.StatRecord(ctx, joinName(bucket, fileKey))
-	if errors.Is(err, client.ErrNotFound) || err == nil && record.Size == 0 { // An empty object may stand for the directory.
-		return nil
-	}
-	// A listing of the parent makes this lookup too, and s3fs would repeat it for 90 s after a 503.
-	return cmp.Or(err, gofakes3.ErrorMessage(errOperationAborted, "a file has the name of this directory; repeat its HeadObject"))
-}
-
 // checkRecord returns an object without contents, or the error of a read condition.
 func (c *call) checkRecord(key string, record *client.Record) (*gofakes3.Object, error) {
-	info := getPublishedInfo(record)
-	if c.caller.isBotocore() || c.caller.isS3fs() { // They compare no metadata, and may store it again by a copy.
-		info.Metadata = record.Metadata
-	}
+	info := c.guarded.DescribeObject(record)
 	object, code := describeObject(key, &info), c.readConditions.evaluate(record)
 	if c.operation == getObject || c.operation == headObject {
 		c.etag = info.GetETag()
@@ -114,12 +73,15 @@ func (b *backend) GetObject(ctx context.Context, bucket, key string, byteRange *
 	}
 	for deadline := time.Now().Add(maxHoldDuration); ; {
 		object, reader, err := b.openObject(ctx, bucket, key, byteRange)
-		if err == nil && current.operation != getObject && current.caller.isS3fs() && b.descriptions.isUnexpected(current, reader) {
-			_ = reader.Close()
-			return nil, current.convertError(gofakes3.ErrorMessage(gofakes3.ErrPreconditionFailed, "the source was replaced after this client looked it up: open it again"))
+		if err != nil {
+			return nil, err
 		}
-		if err != nil || current.operation != getObject {
-			return object, err
+		if current.operation != getObject {
+			if err := b.guard.CheckPartSource(&current.guarded, reader); err != nil {
+				_ = reader.Close()
+				return nil, current.convertError(err)
+			}
+			return object, nil
 		}
 		if object.Contents, err = b.startDownload(current, reader, deadline); err == nil {
 			return object, nil
@@ -160,10 +122,20 @@ func (b *backend) openObject(
 
 // openReader refuses any version but the one that an earlier HeadObject of the call returned.
 func (b *backend) openReader(ctx context.Context, bucket, key string, options client.GetOptions) (*client.Reader, error) {
-	name := joinName(bucket, key)
-	if err := b.failedHeads.takeRefusal(ctx, name); err != nil {
-		return nil, getCall(ctx).convertError(err)
+	current, name := getCall(ctx), joinName(bucket, key)
+	reader, err := b.guard.OpenReader(ctx, &current.guarded, name, func() (*client.Reader, error) { return b.waitForReader(ctx, name, options) })
+	if err != nil {
+		return nil, b.convertReadError(ctx, bucket, err)
 	}
+	if current.sourceVersion != 0 && current.sourceVersion != reader.Version {
+		_ = reader.Close()
+		return nil, current.convertError(gofakes3.ErrorMessage(errServiceUnavailable, "the source was overwritten during the copy; retry"))
+	}
+	return reader, nil
+}
+
+// waitForReader repeats a read that the holder refuses as overloaded, while this gateway's own reads of name may be the cause.
+func (b *backend) waitForReader(ctx context.Context, name string, options client.GetOptions) (*client.Reader, error) {
 	requestReader := func() (*client.Reader, error) {
 		b.openingReads.addDownload(name)
 		defer b.openingReads.removeDownload(name)
@@ -180,17 +152,7 @@ func (b *backend) openReader(ctx context.Context, bucket, key string, options cl
 		hasSlept = !isRunning
 		reader, err = requestReader()
 	}
-	if errors.Is(err, client.ErrNotFound) && getCall(ctx).caller.isS3fs() { // It takes the body of a 404 for that of a range.
-		err = gofakes3.ErrorMessage(gofakes3.ErrPreconditionFailed, "the object was deleted after this client opened it")
-	}
-	if err != nil {
-		return nil, b.convertReadError(ctx, bucket, err)
-	}
-	if current := getCall(ctx); current.sourceVersion != 0 && current.sourceVersion != reader.Version {
-		_ = reader.Close()
-		return nil, current.convertError(gofakes3.ErrorMessage(errServiceUnavailable, "the source was overwritten during the copy; retry"))
-	}
-	return reader, nil
+	return reader, err
 }
 
 // convertReadError distinguishes a missing bucket from a missing key, if the archive can tell.

@@ -153,7 +153,7 @@ func (b *backend) resolveAttempts(ctx context.Context) (info client.Info, isAppl
 	}
 	info, isApplied, err = b.client.ResolvePut(ctx, current.getName(), current.getToken())
 	if current.mayBeApplied = isApplied || err != nil; isApplied {
-		b.falseComparisons.recordStore(current, &info)
+		b.guard.RecordStore(&current.guarded, &info)
 	}
 	return info, isApplied, err
 }

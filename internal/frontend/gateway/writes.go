@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -71,22 +69,19 @@ func (b *backend) CopyObject(ctx context.Context, sourceBucket, sourceKey, _, _ 
 func (b *backend) storeObject(ctx context.Context, body io.Reader, options client.PutOptions) (info client.Info, err error) {
 	current := getCall(ctx)
 	name := current.getName()
+	if body, err = b.guard.CheckStore(ctx, &current.guarded, body, &options); err != nil {
+		return client.Info{}, err
+	}
 	if options.Precondition, err = b.resolveConditions(ctx, name, options.Metadata); err != nil {
 		return client.Info{}, err
 	}
 	spooled := &spooledReader{source: body, capacity: b.spoolBytes}
 	defer func() { b.spoolBytes.Release(spooled.size) }()
 	options.Token = current.getToken()
-	if finalize := options.Finalize; current.caller.isS3fs() && !current.isCopy() {
-		options.Finalize = func(attributes *client.Attributes) error {
-			return cmp.Or(finalize(attributes), b.checkZeroedStore(ctx, name, spooled))
-		}
-	}
 	info, err = b.client.Put(ctx, name, spooled, options)
 	current.mayBeApplied = err == nil || errors.Is(err, client.ErrOutcomeUnknown)
 	if err == nil {
-		b.falseComparisons.recordStore(current, &info)
-		b.descriptions.recordStore(current, &info)
+		b.guard.RecordStore(&current.guarded, &info)
 	} else if errors.Is(err, client.ErrPreconditionFailed) {
 		err = b.explainConflict(ctx, name, err)
 	}
@@ -95,19 +90,15 @@ func (b *backend) storeObject(ctx context.Context, body io.Reader, options clien
 
 // spooledReader acquires capacity for the bytes that have arrived, so that a slow upload reserves nothing.
 type spooledReader struct {
-	source           io.Reader
-	capacity         *semaphore.Weighted
-	size             int64
-	leadingZeroCount int64
+	source   io.Reader
+	capacity *semaphore.Weighted
+	size     int64
 }
 
 func (r *spooledReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
 	if !r.capacity.TryAcquire(int64(count)) {
 		return 0, gofakes3.ErrorMessagef(gofakes3.ErrSlowDown, "the stores in progress have %d bytes; retry later", int64(maxSpooledSize))
-	}
-	if r.leadingZeroCount == r.size {
-		r.leadingZeroCount += int64(count - len(bytes.TrimLeft(buffer[:count], "\x00")))
 	}
 	r.size += int64(count)
 	return count, err
@@ -116,20 +107,13 @@ func (r *spooledReader) Read(buffer []byte) (int, error) {
 // DeleteObject succeeds for an absent object, as S3 does.
 func (b *backend) DeleteObject(ctx context.Context, bucket, key string) (gofakes3.ObjectDeleteResult, error) {
 	current := getCall(ctx)
-	if b.falseComparisons.isMisled(current.caller, joinName(bucket, key)) {
-		return gofakes3.ObjectDeleteResult{}, current.convertError(gofakes3.ErrorMessagef(errOperationAborted,
-			"this client may have compared the placeholder of an unreadable document: look it up again when it has been readable for %s, or use \"custody rm\"", falseComparisonLifetime))
-	}
-	if err := b.failedHeads.takeRefusal(ctx, joinName(bucket, key)); err != nil {
+	precondition, err := b.guard.CheckDelete(ctx, &current.guarded)
+	if err != nil {
 		return gofakes3.ObjectDeleteResult{}, current.convertError(err)
 	}
-	options := client.DeleteOptions{Token: current.getToken(), IgnoreAbsence: true}
-	if b.observedLookups.isUnverifiedWrite(current, nil) {
-		options.Precondition = client.RequireAbsence()
-	}
-	err := b.client.Delete(ctx, joinName(bucket, key), options)
+	err = b.client.Delete(ctx, joinName(bucket, key), client.DeleteOptions{Token: current.getToken(), IgnoreAbsence: true, Precondition: precondition})
 	if errors.Is(err, client.ErrPreconditionFailed) {
-		return gofakes3.ObjectDeleteResult{}, current.convertError(b.refuseBlindWrite(current))
+		return gofakes3.ObjectDeleteResult{}, current.convertError(b.guard.RefuseWrite(&current.guarded))
 	}
 	failure := current.convertError(err)
 	current.mayBeApplied = current.mayBeApplied || !errors.Is(err, client.ErrRefused)

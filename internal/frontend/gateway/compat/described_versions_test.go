@@ -1,4 +1,4 @@
-package gateway
+package compat
 
 import (
 	"testing"
@@ -10,16 +10,16 @@ import (
 func TestOvertakenLookupAdmitsNeitherVersion(t *testing.T) {
 	var table descriptionTable
 	rclone := callerID{userAgent: "rclone/v1"}
-	startCall := func() *call {
+	startCall := func() *Request {
 		time.Sleep(time.Millisecond)
-		return &call{caller: rclone, operation: headObject, startedAt: time.Now()}
+		return &Request{caller: rclone, Operation: HeadObject, startedAt: time.Now()}
 	}
 	newInfo := func(version client.Version, etag string) *client.Info {
 		return &client.Info{Name: "bucket/key", Version: version, Attributes: client.Attributes{CustomETag: etag}}
 	}
 	overtaken := startCall()
 	for index, step := range []struct {
-		current      *call // If nil, a call that starts now.
+		request      *Request // If nil, a call that starts now.
 		info         *client.Info
 		admittedETag string
 	}{
@@ -30,10 +30,10 @@ func TestOvertakenLookupAdmitsNeitherVersion(t *testing.T) {
 		{overtaken, newInfo(3, "b"), "b"},
 		{nil, newInfo(1, "a"), "a"}, // A recovery has undone the later versions.
 	} {
-		if step.current == nil {
-			step.current = startCall()
+		if step.request == nil {
+			step.request = startCall()
 		}
-		table.recordLookup(step.current, step.info)
+		table.recordLookup(step.request, step.info)
 		for _, etag := range []string{"a", "b"} {
 			if actual, expected := table.matchesDescription(rclone, newInfo(4, etag)), etag == step.admittedETag; actual != expected {
 				t.Errorf("after step %d, matchesDescription of ETag %q is %t, expected %t", index, etag, actual, expected)

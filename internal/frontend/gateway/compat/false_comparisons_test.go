@@ -1,4 +1,4 @@
-package gateway
+package compat
 
 import (
 	"testing"
@@ -13,20 +13,20 @@ func TestPlaceholderBlocksADeleteUntilTheCallerHasTheTrueValues(t *testing.T) {
 		var table falseComparisonTable
 		rclone, record := callerID{userAgent: "rclone/v1"}, client.Record{Damage: client.CodeHolderUnreachable}
 		record.Name, record.Version = "b/key", 1
-		expectMisled := func(step string, expected bool) {
+		expectComparison := func(step string, expected bool) {
 			t.Helper()
-			if table.isMisled(rclone, record.Name) != expected {
-				t.Errorf("isMisled is %t %s, expected %t", !expected, step, expected)
+			if table.hasComparedPlaceholder(rclone, record.Name) != expected {
+				t.Errorf("hasComparedPlaceholder is %t %s, expected %t", !expected, step, expected)
 			}
 		}
 		table.recordLookup(rclone, &record)
 		time.Sleep(48 * time.Hour)
-		expectMisled("long after the placeholder", true)
+		expectComparison("long after the placeholder", true)
 		table.recordLookup(rclone, &record)
 		record.Damage = client.CodeOK
 		table.recordLookup(rclone, &record)
-		expectMisled("after a concurrent lookup", true)
+		expectComparison("after a concurrent lookup", true)
 		time.Sleep(falseComparisonLifetime + time.Second)
-		expectMisled("long after the true values", false)
+		expectComparison("long after the true values", false)
 	})
 }

@@ -1,4 +1,4 @@
-package gateway
+package compat
 
 import (
 	"context"
@@ -35,14 +35,14 @@ func listFailureKeys(caller callerID, name string) []comparedObject {
 }
 
 // recordLookup follows each call. A cancelled one counts, because the caller may have timed out and continued.
-func (t *failedHeadTable) recordLookup(current *call, status int) {
-	if current.operation != headObject {
+func (t *failedHeadTable) recordLookup(request *Request, status int) {
+	if request.Operation != HeadObject {
 		return
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	name, idHash := current.getName(), maphash.String(setSeed, current.invocationID)
-	for _, key := range listFailureKeys(current.caller, name) {
+	name, idHash := request.Name, maphash.String(setSeed, request.invocationID)
+	for _, key := range listFailureKeys(request.caller, name) {
 		switch failure, exists := t.failures.findValue(key); {
 		case isAnswerStatus(status):
 			if failure.name == name && failure.idHash == idHash || failure.refusedName == name {
@@ -68,16 +68,15 @@ func (t *failedHeadTable) removeFailure(caller callerID, name string) {
 }
 
 // takeRefusal returns an error for a read or delete that may rest on a failure. rclone then repeats its comparison.
-func (t *failedHeadTable) takeRefusal(ctx context.Context, name string) (err error) {
+func (t *failedHeadTable) takeRefusal(ctx context.Context, request *Request, name string) (err error) {
 	if err := ctx.Err(); err != nil { // The caller would miss the refusal, and repeat the call.
 		return err
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	current := getCall(ctx)
-	for _, key := range listFailureKeys(current.caller, name) {
+	for _, key := range listFailureKeys(request.caller, name) {
 		switch failure, exists := t.failures.findValue(key); {
-		case !exists, key.name != name && (current.operation != deleteObject || failure.name == name):
+		case !exists, key.name != name && (request.Operation != DeleteObject || failure.name == name):
 			continue
 		case failure.refusedName == "":
 			failure.refusedName, failure.refusedAt = name, time.Now()
@@ -86,7 +85,7 @@ func (t *failedHeadTable) takeRefusal(ctx context.Context, name string) (err err
 			t.failures.deleteKey(key)
 			continue
 		}
-		err = gofakes3.ErrorMessagef(errOperationAborted,
+		err = gofakes3.ErrorMessagef(ErrOperationAborted,
 			"a HeadObject by this client of the object, or of one with its base name, has failed: repeat the command, or wait for %s", refusalRetryWindow)
 	}
 	return err

@@ -1,4 +1,4 @@
-package gateway
+package compat
 
 import (
 	"hash/maphash"
@@ -54,16 +54,16 @@ func newDescription(caller callerID, name string) description {
 }
 
 // recordLookup takes a version that HeadObject states.
-func (t *descriptionTable) recordLookup(current *call, info *client.Info) {
-	t.recordVersion(current, info)
-	t.markUnread(current.caller, info.Name)
+func (t *descriptionTable) recordLookup(request *Request, info *client.Info) {
+	t.recordVersion(request, info)
+	t.markUnread(request.caller, info.Name)
 }
 
 // recordEntry takes a version that a listing states.
-func (t *descriptionTable) recordEntry(current *call, name string, entry listing.Entry) {
+func (t *descriptionTable) recordEntry(request *Request, name string, entry listing.Entry) {
 	attributes := client.Attributes{CustomETag: entry.ETag, ModifiedAt: time.UnixMilli(entry.ModifiedAt)}
-	t.recordVersion(current, &client.Info{Name: name, Version: client.Version(entry.Version), Attributes: attributes})
-	t.markUnread(current.caller, name)
+	t.recordVersion(request, &client.Info{Name: name, Version: client.Version(entry.Version), Attributes: attributes})
+	t.markUnread(request.caller, name)
 }
 
 func (t *descriptionTable) markUnread(caller callerID, name string) {
@@ -73,23 +73,23 @@ func (t *descriptionTable) markUnread(caller callerID, name string) {
 }
 
 // recordStore takes a version that the call has stored. s3fs goes on reading an open file after its flush.
-func (t *descriptionTable) recordStore(current *call, info *client.Info) {
-	if current.caller.isS3fs() {
-		t.recordVersion(current, info)
+func (t *descriptionTable) recordStore(request *Request, info *client.Info) {
+	if request.caller.isS3fs() {
+		t.recordVersion(request, info)
 	}
 }
 
-func (t *descriptionTable) recordDownload(current *call, info *client.Info) {
-	if caller := current.caller; caller.isRclone() || caller.isS3fs() || caller.isManagedTransfer {
-		t.recordVersion(current, info)
+func (t *descriptionTable) recordDownload(request *Request, info *client.Info) {
+	if caller := request.caller; caller.isRclone() || caller.isS3fs() || caller.isManagedTransfer {
+		t.recordVersion(request, info)
 		t.unreadNames.deleteKey(newDescription(caller, info.Name))
 	}
 }
 
 // recordVersion replaces the latest description, unless info is from a snapshot that is older than it.
 // After a call that the description of a later version has overtaken, the caller may be reading either, so neither matches.
-func (t *descriptionTable) recordVersion(current *call, info *client.Info) {
-	caller := current.caller
+func (t *descriptionTable) recordVersion(request *Request, info *client.Info) {
+	caller := request.caller
 	if !caller.isRclone() && !caller.isBotocore() && !caller.isS3fs() {
 		return
 	}
@@ -99,9 +99,9 @@ func (t *descriptionTable) recordVersion(current *call, info *client.Info) {
 	latest, exists := t.versions.findValue(key)
 	described := describedVersion{info.Version, maphash.String(setSeed, info.GetETag()), time.Since(clockOrigin)}
 	switch isOlder := info.Version < latest.version; {
-	case current.operation == listObjects && (isOlder || !exists && !isRecentVersion(info)): // Old entries of a listing would displace all others.
+	case request.Operation == ListObjects && (isOlder || !exists && !isRecentVersion(info)): // Old entries of a listing would displace all others.
 		return
-	case isOlder && latest.recordedAt >= current.startedAt.Sub(clockOrigin): // A later call has an older version only after a recovery.
+	case isOlder && latest.recordedAt >= request.startedAt.Sub(clockOrigin): // A later call has an older version only after a recovery.
 		if described.etagHash == latest.etagHash {
 			return
 		}
@@ -121,21 +121,21 @@ func (t *descriptionTable) matchesDescription(caller callerID, info *client.Info
 	if !exists {
 		return !isRecentVersion(info) || caller.isS3fs()
 	}
-	return latest.etagHash == maphash.String(setSeed, info.GetETag()) || latest.etagHash == maphash.String(setSeed, getPlaceholderETag(info))
+	return latest.etagHash == maphash.String(setSeed, info.GetETag()) || latest.etagHash == maphash.String(setSeed, GetPlaceholderETag(info))
 }
 
 // isUnexpected reports whether the caller may take the bytes of reader for those of an earlier version.
-func (t *descriptionTable) isUnexpected(current *call, reader *client.Reader) bool {
-	caller := current.caller
+func (t *descriptionTable) isUnexpected(request *Request, reader *client.Reader) bool {
+	caller := request.caller
 	mayContinue := caller.isRclone() && reader.Offset > 0 || caller.isS3fs() ||
-		caller.isManagedTransfer && !current.hasRange && !t.unreadNames.hasKey(newDescription(caller, reader.Name))
+		caller.isManagedTransfer && !request.HasRange && !t.unreadNames.hasKey(newDescription(caller, reader.Name))
 	return mayContinue && !t.matchesDescription(caller, &reader.Info)
 }
 
 // recordPlaceholder takes a record that is about to be published. Listings are shared, so it counts for every caller.
 func (t *descriptionTable) recordPlaceholder(record *client.Record) {
 	if record.Damage != client.CodeOK {
-		t.placeholders.addKey(getPlaceholderETag(&record.Info))
+		t.placeholders.addKey(GetPlaceholderETag(&record.Info))
 	}
 }
 

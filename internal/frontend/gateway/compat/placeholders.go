@@ -1,4 +1,4 @@
-package gateway
+package compat
 
 import (
 	"crypto/md5"
@@ -19,8 +19,8 @@ const (
 // placeholderTimeShift exceeds the modify window that rclone uses for SFTP (1 s) and that its users choose for FAT (2 s).
 const placeholderTimeShift = 3 * time.Second
 
-// getPlaceholderETag has the form of an MD5, because rclone compares no other ETag. It equals that of no other document or version.
-func getPlaceholderETag(info *client.Info) string {
+// GetPlaceholderETag has the form of an MD5, because rclone compares no other ETag. It equals that of no other document or version.
+func GetPlaceholderETag(info *client.Info) string {
 	return fmt.Sprintf("%x", md5.Sum(fmt.Appendf(nil, "unreadable %s %d", info.ObjectID, info.Version)))
 }
 
@@ -32,7 +32,7 @@ func getPublishedInfo(record *client.Record) client.Info {
 	if record.Damage == client.CodeOK {
 		return info
 	}
-	info.CustomETag, info.Checksums = getPlaceholderETag(&info), nil
+	info.CustomETag, info.Checksums = GetPlaceholderETag(&info), nil
 	if client.IsLoss(record.Damage) {
 		info.Size++ // The aws CLI compares no digest.
 	}

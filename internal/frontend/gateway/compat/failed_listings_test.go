@@ -1,8 +1,7 @@
-package gateway
+package compat
 
 import (
 	"net/http"
-	"net/url"
 	"strconv"
 	"testing"
 	"testing/synctest"
@@ -13,44 +12,44 @@ func TestLatestLookupOfANameDecidesWhetherItMayBeOverwritten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var table failedListingTable
 		rclone, s3fs, boto3 := callerID{userAgent: "rclone/v1"}, callerID{userAgent: "s3fs/1"}, callerID{userAgent: "Boto3/1"}
-		recordCall := func(caller callerID, kind operation, key string, status int) {
+		recordCall := func(caller callerID, kind Operation, key string, status int) {
 			time.Sleep(time.Second)
-			table.recordLookup(&call{caller: caller, operation: kind, bucket: "b", key: key, query: url.Values{}}, status)
+			table.recordLookup(&Request{caller: caller, Operation: kind, Name: "b/" + key, ListedPrefix: "b/"}, status)
 			time.Sleep(time.Second)
 		}
-		expectBlind := func(caller callerID, expected map[string]bool) {
+		expectFailedLookups := func(caller callerID, expected map[string]bool) {
 			t.Helper()
-			for name, isBlind := range expected {
-				if table.isBlind(caller, name) != isBlind {
-					t.Errorf("isBlind(%s, %s) is %t, expected %t", caller.userAgent, name, !isBlind, isBlind)
+			for name, isExpected := range expected {
+				if table.hasFailedLookup(caller, name) != isExpected {
+					t.Errorf("hasFailedLookup(%s, %s) is %t, expected %t", caller.userAgent, name, !isExpected, isExpected)
 				}
 			}
 		}
 		for _, caller := range []callerID{rclone, boto3} {
-			recordCall(caller, listObjects, "", http.StatusServiceUnavailable)
+			recordCall(caller, ListObjects, "", http.StatusServiceUnavailable)
 		}
 		table.recordSuccess(lookup{rclone, "b/flat/", directoryNames})
 		table.recordSuccess(lookup{rclone, "b/deep/", allNames})
-		recordCall(rclone, headObject, "one", http.StatusOK)
-		expectBlind(rclone, map[string]bool{"b/key": true, "c/key": false, "b/flat/key": false, "b/flat/d/key": true, "b/deep/d/key": false, "b/one": false, "b/one2": true})
-		expectBlind(boto3, map[string]bool{"b/key": false})
-		recordCall(rclone, listObjects, "", http.StatusServiceUnavailable)
-		expectBlind(rclone, map[string]bool{"b/flat/key": true, "b/one": true})
+		recordCall(rclone, HeadObject, "one", http.StatusOK)
+		expectFailedLookups(rclone, map[string]bool{"b/key": true, "c/key": false, "b/flat/key": false, "b/flat/d/key": true, "b/deep/d/key": false, "b/one": false, "b/one2": true})
+		expectFailedLookups(boto3, map[string]bool{"b/key": false})
+		recordCall(rclone, ListObjects, "", http.StatusServiceUnavailable)
+		expectFailedLookups(rclone, map[string]bool{"b/flat/key": true, "b/one": true})
 
 		table.recordSuccess(lookup{rclone, "b/deep/", allNames})
-		recordCall(rclone, headObject, "deep/key", http.StatusServiceUnavailable)
-		expectBlind(rclone, map[string]bool{"b/deep/key": true, "b/deep/other": false})
+		recordCall(rclone, HeadObject, "deep/key", http.StatusServiceUnavailable)
+		expectFailedLookups(rclone, map[string]bool{"b/deep/key": true, "b/deep/other": false})
 
-		recordCall(s3fs, headObject, "log", http.StatusServiceUnavailable)
-		recordCall(s3fs, headObject, "log"+s3fsFolderSuffix, http.StatusConflict)
-		expectBlind(s3fs, map[string]bool{"b/log": true, "b/log2": false, "b/log" + s3fsFolderSuffix: false})
-		recordCall(s3fs, headObject, "log", http.StatusOK)
-		expectBlind(s3fs, map[string]bool{"b/log": false})
-		recordCall(s3fs, headObject, "log", http.StatusServiceUnavailable)
-		recordCall(s3fs, headObject, "log", http.StatusNotFound)
-		expectBlind(s3fs, map[string]bool{"b/log": false})
+		recordCall(s3fs, HeadObject, "log", http.StatusServiceUnavailable)
+		recordCall(s3fs, HeadObject, "log"+s3fsFolderSuffix, http.StatusConflict)
+		expectFailedLookups(s3fs, map[string]bool{"b/log": true, "b/log2": false, "b/log" + s3fsFolderSuffix: false})
+		recordCall(s3fs, HeadObject, "log", http.StatusOK)
+		expectFailedLookups(s3fs, map[string]bool{"b/log": false})
+		recordCall(s3fs, HeadObject, "log", http.StatusServiceUnavailable)
+		recordCall(s3fs, HeadObject, "log", http.StatusNotFound)
+		expectFailedLookups(s3fs, map[string]bool{"b/log": false})
 		time.Sleep(failedListingIdleTimeout + time.Second)
-		expectBlind(rclone, map[string]bool{"b/key": true})
+		expectFailedLookups(rclone, map[string]bool{"b/key": true})
 	})
 }
 
@@ -59,17 +58,17 @@ func TestFailedLookupOutlastsIdleTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var table failedListingTable
 		rclone, restic, sdk := callerID{userAgent: "rclone/v1"}, callerID{userAgent: "MinIO (linux; amd64) minio-go/v7"}, callerID{userAgent: "aws-sdk-go-v2/1"}
-		table.recordLookup(&call{caller: rclone, operation: listObjects, bucket: "b", query: url.Values{}}, http.StatusServiceUnavailable)
+		table.recordLookup(&Request{caller: rclone, Operation: ListObjects, ListedPrefix: "b/"}, http.StatusServiceUnavailable)
 		for _, caller := range []callerID{restic, sdk} {
-			table.recordLookup(&call{caller: caller, operation: headObject, bucket: "b", key: "config"}, http.StatusServiceUnavailable)
+			table.recordLookup(&Request{caller: caller, Operation: HeadObject, Name: "b/config"}, http.StatusServiceUnavailable)
 		}
 		time.Sleep(48 * time.Hour)
 		for caller, expected := range map[callerID]bool{rclone: true, restic: true, sdk: false} {
-			if table.isBlind(caller, "b/config") != expected {
-				t.Errorf("isBlind(%s) is %t after 48 hours, expected %t", caller.userAgent, !expected, expected)
+			if table.hasFailedLookup(caller, "b/config") != expected {
+				t.Errorf("hasFailedLookup(%s) is %t after 48 hours, expected %t", caller.userAgent, !expected, expected)
 			}
-			if table.recordSuccess(lookup{caller, "b/config", exactName}); table.isBlind(caller, "b/config") {
-				t.Errorf("isBlind(%s) is true after a successful lookup", caller.userAgent)
+			if table.recordSuccess(lookup{caller, "b/config", exactName}); table.hasFailedLookup(caller, "b/config") {
+				t.Errorf("hasFailedLookup(%s) is true after a successful lookup", caller.userAgent)
 			}
 		}
 	})
@@ -82,14 +81,14 @@ func TestFullTableGuardsEveryCallerUntilItIsIdle(t *testing.T) {
 		for index := range maxFailedListingCount + 1 {
 			table.recordFailure(lookup{rclone, "b/" + strconv.Itoa(index), exactName}, "")
 		}
-		if !table.isBlind(other, "c/key") {
+		if !table.hasFailedLookup(other, "c/key") {
 			t.Error("a failure beyond maxFailedListingCount guards nothing")
 		}
 		time.Sleep(failedListingIdleTimeout)
-		table.recordLookup(&call{caller: rclone, operation: headObject, bucket: "b", key: "read"}, http.StatusOK)
+		table.recordLookup(&Request{caller: rclone, Operation: HeadObject, Name: "b/read"}, http.StatusOK)
 		time.Sleep(time.Second)
 		table.recordFailure(lookup{rclone, "b/last", exactName}, "")
-		if table.isBlind(other, "c/key") || !table.isBlind(rclone, "b/last") {
+		if table.hasFailedLookup(other, "c/key") || !table.hasFailedLookup(rclone, "b/last") {
 			t.Error("idle failures have made no room for a new one")
 		}
 	})
@@ -103,9 +102,9 @@ func TestLaterLookupsDisplaceNoSuccessfulListing(t *testing.T) {
 		time.Sleep(time.Second)
 		table.recordSuccess(lookup{rclone, "b/", directoryNames})
 		for index := range 2 * maxLaterLookupCount {
-			table.recordLookup(&call{caller: rclone, operation: headObject, bucket: "b", key: strconv.Itoa(index)}, http.StatusOK)
+			table.recordLookup(&Request{caller: rclone, Operation: HeadObject, Name: "b/" + strconv.Itoa(index)}, http.StatusOK)
 		}
-		if table.isBlind(rclone, "b/key") {
+		if table.hasFailedLookup(rclone, "b/key") {
 			t.Error("a name in the listed directory is guarded again")
 		}
 	})
@@ -125,7 +124,7 @@ func TestEachFailedCallCausesOneRefusalOfAName(t *testing.T) {
 		expectRefusals := func(caller callerID, name string, interval time.Duration, expectedCount int) {
 			t.Helper()
 			count := 0
-			for ; count < attemptCount && table.isBlind(caller, name); count++ {
+			for ; count < attemptCount && table.hasFailedLookup(caller, name); count++ {
 				table.recordRefusal(lookup{caller, name, exactName})
 				time.Sleep(interval)
 			}

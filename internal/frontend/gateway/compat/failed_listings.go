@@ -1,4 +1,4 @@
-package gateway
+package compat
 
 import (
 	"hash/maphash"
@@ -82,17 +82,17 @@ type failedListingTable struct {
 	refusals    recentMap[lookup, refusedWrite] // Likewise.
 }
 
-// recordLookup follows each call. Only a listing knows whether it is complete, so ListBucket records its own success.
-func (t *failedListingTable) recordLookup(current *call, status int) {
+// recordLookup follows each call. Only a listing knows whether it is complete, so RecordListing records its own success.
+func (t *failedListingTable) recordLookup(request *Request, status int) {
 	isAnswered := isAnswerStatus(status)
-	switch object := (lookup{current.caller, current.getName(), exactName}); {
-	case current.caller.isBotocore(): // It reports every failure to its user.
-	case current.caller.isS3fs() && strings.HasSuffix(current.key, s3fsFolderSuffix): // Each directory without a marker would fill the table.
-	case current.operation == listObjects && !isAnswered:
-		t.recordFailure(lookup{current.caller, joinName(current.bucket, current.query.Get("prefix")), allNames}, current.invocationID)
-	case current.operation == headObject && !isAnswered && !current.caller.isAWSSDK():
-		t.recordFailure(object, current.invocationID)
-	case current.operation == headObject && isAnswered && t.hasFailure(object.caller, object.prefix, false): // Others would only displace listings.
+	switch object := (lookup{request.caller, request.Name, exactName}); {
+	case request.caller.isBotocore(): // It reports every failure to its user.
+	case request.caller.isS3fs() && strings.HasSuffix(request.Name, s3fsFolderSuffix): // Each directory without a marker would fill the table.
+	case request.Operation == ListObjects && !isAnswered:
+		t.recordFailure(lookup{request.caller, request.ListedPrefix, allNames}, request.invocationID)
+	case request.Operation == HeadObject && !isAnswered && !request.caller.isAWSSDK():
+		t.recordFailure(object, request.invocationID)
+	case request.Operation == HeadObject && isAnswered && t.hasFailure(object.caller, object.prefix, false): // Others would only displace listings.
 		t.recordSuccess(object)
 	}
 }
@@ -156,8 +156,8 @@ func (t *failedListingTable) recordLastPage(success lookup, isFirstPage bool) {
 	t.succeededAt.setValue(success, times, maxLaterLookupCount)
 }
 
-// isBlind reports whether the latest lookup of name by caller, which is about to write it, has failed. That restarts the idle timeout.
-func (t *failedListingTable) isBlind(caller callerID, name string) bool {
+// hasFailedLookup reports whether the latest lookup of name by caller, which is about to write it, has failed. That restarts the idle timeout.
+func (t *failedListingTable) hasFailedLookup(caller callerID, name string) bool {
 	return t.hasFailure(caller, name, true)
 }
 

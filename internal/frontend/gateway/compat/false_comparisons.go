@@ -1,4 +1,4 @@
-package gateway
+package compat
 
 import (
 	"sync"
@@ -35,14 +35,14 @@ type falseComparison struct {
 }
 
 // recordStore takes the result of the call's store.
-func (t *falseComparisonTable) recordStore(current *call, info *client.Info) {
-	if !current.caller.isRclone() {
+func (t *falseComparisonTable) recordStore(request *Request, info *client.Info) {
+	if !request.caller.isRclone() {
 		return
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	object := comparedObject{current.caller, current.getName()}
-	if current.hasPlaceholderSource {
+	object := comparedObject{request.caller, request.Name}
+	if request.hasPlaceholderSource {
 		t.comparisons.setValue(object, falseComparison{version: info.Version}, comparisonGenerationSize)
 	} else if known, _ := t.comparisons.findValue(object); known.version != info.Version { // A retry has the same version.
 		t.comparisons.deleteKey(object)
@@ -78,8 +78,8 @@ func (t *falseComparisonTable) correctComparison(object comparedObject) {
 	}
 }
 
-// isMisled reports whether a placeholder may have caused a delete of name by caller.
-func (t *falseComparisonTable) isMisled(caller callerID, name string) bool {
+// hasComparedPlaceholder reports whether a placeholder may have caused a delete of name by caller.
+func (t *falseComparisonTable) hasComparedPlaceholder(caller callerID, name string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	known, _ := t.comparisons.findValue(comparedObject{caller, name})

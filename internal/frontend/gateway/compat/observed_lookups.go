@@ -1,4 +1,4 @@
-package gateway
+package compat
 
 import (
 	"net/http"
@@ -24,14 +24,14 @@ type writeKind struct {
 	isCopy bool
 }
 
-func (t *observedLookupTable) recordRefusal(current *call) {
-	t.refusals.addKey(writeKind{current.caller, current.getName(), current.isCopy()})
+func (t *observedLookupTable) recordRefusal(request *Request) {
+	t.refusals.addKey(writeKind{request.caller, request.Name, request.IsCopy})
 }
 
-// recordLookup follows each call. ListBucket records its own scope.
-func (t *observedLookupTable) recordLookup(current *call, status int) {
-	caller, name := current.caller, current.getName()
-	if current.operation != headObject && current.operation != getObject || !isAnswerStatus(status) || !caller.isRclone() {
+// recordLookup follows each call. RecordListing records its own scope.
+func (t *observedLookupTable) recordLookup(request *Request, status int) {
+	caller, name := request.caller, request.Name
+	if request.Operation != HeadObject && request.Operation != GetObject || !isAnswerStatus(status) || !caller.isRclone() {
 		return
 	}
 	if status == http.StatusNotFound {
@@ -65,10 +65,10 @@ func (t *observedLookupTable) hasLookup(caller callerID, name string) bool {
 }
 
 // isUnverifiedWrite reports whether a lookup before the start of this process may have caused the call, a store with metadata or a delete.
-func (t *observedLookupTable) isUnverifiedWrite(current *call, metadata map[string]string) bool {
+func (t *observedLookupTable) isUnverifiedWrite(request *Request, metadata map[string]string) bool {
 	// "rclone rcat" makes no lookup and no second attempt, but dates its object to its own start.
-	return current.caller.isRclone() && !t.isModifiedSinceStart(metadata, current.signedAt) &&
-		!t.hasLookup(current.caller, current.getName()) && !t.refusals.hasKey(writeKind{current.caller, current.getName(), current.isCopy()})
+	return request.caller.isRclone() && !t.isModifiedSinceStart(metadata, request.SignedAt) &&
+		!t.hasLookup(request.caller, request.Name) && !t.refusals.hasKey(writeKind{request.caller, request.Name, request.IsCopy})
 }
 
 // isModifiedSinceStart compares the age of the contents on the client's clock with the age of this process on its own.
