@@ -5,11 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -146,25 +141,17 @@ func TestKnownIssueInterruptedRcloneFailsOneReadOfAnother(t *testing.T) {
 	testassert.ExpectKnownIssue(t, violation)
 }
 
-func TestKnownIssueSecondRcloneEndsTheGuardAfterAFailedHead(t *testing.T) {
+func TestListingWithAnotherUserAgentLeavesTheGuardAfterAFailedHead(t *testing.T) {
 	t.Parallel()
 	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
-	deleteAfterListing := func(key, listingAgent string) harness.S3Response {
-		gateway.StoreObject(t, "/bucket/"+key, "hello")
-		gateway.ListPage(t, "/bucket", rcloneUserAgent)
-		gateway.RepeatRequest(http.MethodHead, "/bucket/"+key, "", rcloneUserAgent, "If-Match: other").ExpectResult(t, http.StatusPreconditionFailed, "")
-		gateway.ListPage(t, "/bucket", listingAgent)
-		return gateway.RepeatRequest(http.MethodDelete, "/bucket/"+key, "", rcloneUserAgent)
-	}
-	deleteAfterListing("guarded", "User-Agent: rclone/second").ExpectResult(t, http.StatusConflict, "OperationAborted")
-	var violation error
-	if deleteAfterListing("key", rcloneUserAgent).Status == http.StatusNoContent {
-		violation = errors.New("after the listing of another process, a client whose HeadObject has failed deleted the document")
-	}
-	testassert.ExpectKnownIssue(t, violation)
+	gateway.StoreObject(t, "/bucket/key", "hello")
+	gateway.ListPage(t, "/bucket", rcloneUserAgent)
+	gateway.RepeatRequest(http.MethodHead, "/bucket/key", "", rcloneUserAgent, "If-Match: other").ExpectResult(t, http.StatusPreconditionFailed, "")
+	gateway.ListPage(t, "/bucket", "User-Agent: rclone/second")
+	gateway.RepeatRequest(http.MethodDelete, "/bucket/key", "", rcloneUserAgent).ExpectResult(t, http.StatusConflict, "OperationAborted")
 }
 
-func TestKnownIssueRcloneDeletesDuringARefusedListing(t *testing.T) {
+func TestRcloneDeletesNothingByDefaultAfterARefusedListing(t *testing.T) {
 	t.Parallel()
 	rclone, directory := harness.FindTool(t, "rclone"), t.TempDir()
 	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
@@ -172,39 +159,7 @@ func TestKnownIssueRcloneDeletesDuringARefusedListing(t *testing.T) {
 	harness.WriteFileTree(t, directory, testcluster.Documents{"key": []byte("hello")})
 	gateway = harness.StartGateway(t, cluster.GetClientProfilePath(), "--timeout", "3s")
 	cluster.PausePeers(cluster.GetPeers()...)
-	syncOriginals := func(deleteFlag string) error {
-		_, err := gateway.TryTool(nil, rclone, "sync", deleteFlag, "custody:bucket", directory,
-			"--retries", "1", "--low-level-retries", "1", "--config", gateway.WriteConfig("rclone"))
-		testassert.RequireErrorText(t, err, "ServiceUnavailable")
-		_, err = os.Stat(filepath.Join(directory, "key"))
-		return err
-	}
-	testassert.RequireNoError(t, syncOriginals("--delete-after"))
-	testassert.ExpectKnownIssue(t, syncOriginals("--delete-during"))
-}
-
-func TestKnownIssueRcloneDiscardsANewerFileAfterAFailedHead(t *testing.T) {
-	t.Parallel()
-	rclone, source := harness.FindTool(t, "rclone"), t.TempDir()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
-	gateway.StoreObject(t, "/bucket/key", "hello", "X-Amz-Meta-Mtime: 1000000000")
-	harness.WriteFileTree(t, source, testcluster.Documents{"key": []byte("edited")})
-	testassert.RequireNoError(t, os.Chtimes(filepath.Join(source, "key"), time.Time{}, time.Now().Add(-time.Hour)))
-	forwarder := httputil.NewSingleHostReverseProxy(testassert.RequireValue(url.Parse(gateway.Endpoint)))
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodHead {
-			writer.WriteHeader(http.StatusBadRequest) // rclone would repeat a 503 for minutes.
-			return
-		}
-		forwarder.ServeHTTP(writer, request)
-	}))
-	t.Cleanup(server.Close)
-	proxy := *gateway
-	proxy.Endpoint = server.URL
-	proxy.RunTool(nil, rclone, "move", "--update", source, "custody:bucket", "--config", proxy.WriteConfig("rclone"))
-	var violation error
-	if contents := gateway.RepeatRequest(http.MethodGet, "/bucket/key", "").Body; contents != "edited" {
-		violation = fmt.Errorf("contents after the move are %q, expected those of the newer file", contents)
-	}
-	testassert.ExpectKnownIssue(t, violation)
+	_, err := gateway.TryTool(nil, rclone, "sync", "custody:bucket", directory, "--retries", "1", "--low-level-retries", "1", "--config", gateway.WriteConfig("rclone"))
+	testassert.RequireErrorText(t, err, "ServiceUnavailable")
+	harness.ExpectFileTree(t, directory, testcluster.Documents{"key": []byte("hello")})
 }

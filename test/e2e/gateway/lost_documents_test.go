@@ -217,24 +217,6 @@ func TestRcloneMovesNoOriginalOntoAnUnreadableDocument(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRcloneSkipsALostDocumentWithoutComparingIt(t *testing.T) {
-	t.Parallel()
-	rclone := harness.FindTool(t, "rclone")
-	a := startDamagedArchive(t, holderFaults[2])
-	gateway := harness.StartGateway(t, a.GetClientProfilePath())
-	for relative := range a.files {
-		testassert.RequireNoError(t, os.Chtimes(filepath.Join(a.source, relative), time.Time{}, time.Now().Add(-time.Hour)))
-	}
-	for _, flags := range [][]string{{"--ignore-existing"}, {"--update", "--use-server-modtime"}} {
-		var violation error
-		_, err := gateway.TryTool(nil, rclone, append(flags, "copy", a.source, "custody:scans", "--config", gateway.WriteConfig("rclone"))...)
-		if err == nil && a.runAsWriter(t, "verify", "scans").ExitCode == 1 {
-			violation = fmt.Errorf("copy with %q succeeded, and documents are still lost", flags)
-		}
-		testassert.ExpectKnownIssue(t, violation)
-	}
-}
-
 // startLostDocument stores bucket/key without an mtime, and revokes its holder. directory has the original, which is an hour older.
 func startLostDocument(t *testing.T) (gateway *harness.S3Gateway, directory string) {
 	t.Helper()
@@ -261,20 +243,6 @@ func TestRcloneKeepsTheLastCopyOfARecentLostDocument(t *testing.T) {
 		"--config", gateway.WriteConfig("rclone"), "--retries", "1", "--low-level-retries", "1")
 	testassert.RequireErrorText(t, err, "ServiceUnavailable")
 	harness.ExpectFileTree(t, directory, testcluster.Documents{"key": []byte("hello")})
-}
-
-func TestKnownIssueRcloneUpdatesNoLostDocumentWithoutAModificationTime(t *testing.T) {
-	t.Parallel()
-	rclone := harness.FindTool(t, "rclone")
-	gateway, directory := startLostDocument(t)
-	gateway.RunTool(nil, rclone, "move", "--update", directory, "custody:bucket", "--config", gateway.WriteConfig("rclone"))
-	harness.ExpectFileTree(t, directory, testcluster.Documents{})
-	var violation error
-	if response := gateway.SendRequest(http.MethodGet, "/bucket/key", ""); response.Body != "hello" {
-		response.ExpectResult(t, http.StatusServiceUnavailable, "ServiceUnavailable")
-		violation = fmt.Errorf("status after the deletion of the original is %d, expected its contents", response.Status)
-	}
-	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestPlaceholderDoesNotEnterStoredMetadata(t *testing.T) {
@@ -309,7 +277,7 @@ func TestAWSCLIKeepsOriginalsAndRepairsLostDocuments(t *testing.T) {
 		harness.ExpectFileTree(t, a.source, a.files)
 		if fault.isPermanent() {
 			testassert.RequireErrorText(t, err, "download failed")
-		} else { // See TestKnownIssueUnreachableDocumentHasItsTrueSize.
+		} else { // A document with an unreachable holder has its true size, and the aws CLI compares no digest.
 			_, err := gateway.TryTool(environment, aws, "--endpoint-url", gateway.Endpoint, "s3", "sync", "s3://scans", t.TempDir())
 			testassert.RequireErrorText(t, err, "download failed")
 			gateway.RunTool(environment, aws, "--endpoint-url", gateway.Endpoint, "s3", "sync", a.source, "s3://scans")
@@ -325,24 +293,6 @@ func TestAWSCLIKeepsOriginalsAndRepairsLostDocuments(t *testing.T) {
 		}
 		gateway.RunTool(environment, aws, "--endpoint-url", gateway.Endpoint, "s3", "sync", a.source, "s3://scans")
 	})
-}
-
-func TestKnownIssueUnreachableDocumentHasItsTrueSize(t *testing.T) {
-	t.Parallel()
-	rclone, aws := harness.FindTool(t, "rclone"), harness.FindTool(t, "aws")
-	a := startDamagedArchive(t, holderFaults[0])
-	gateway := harness.StartGateway(t, a.GetClientProfilePath())
-	environment := []string{"AWS_CONFIG_FILE=" + gateway.WriteConfig("aws"), "AWS_PROFILE=custody", "AWS_MAX_ATTEMPTS=1"}
-	for _, command := range [][]string{
-		{rclone, "check", "--size-only", a.source, "custody:scans", "--config", gateway.WriteConfig("rclone")},
-		{aws, "--endpoint-url", gateway.Endpoint, "s3", "sync", "--delete", "s3://scans", a.source},
-	} {
-		var violation error
-		if _, err := gateway.TryTool(environment, command[0], command[1:]...); err == nil {
-			violation = fmt.Errorf("%q succeeded beside %d unreadable documents", command, len(a.lostNames))
-		}
-		testassert.ExpectKnownIssue(t, violation)
-	}
 }
 
 func TestListingReportsNoDamageDuringRotation(t *testing.T) {

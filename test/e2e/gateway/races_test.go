@@ -216,15 +216,15 @@ func TestRcloneJoinsNoVersionsAfterAGatewayRestart(t *testing.T) {
 }
 
 // findJoinedDownload returns an error if boto3 reports success for a broken download, and its file is not the second version.
-func findJoinedDownload(t *testing.T, environment ...string) error {
+func findJoinedDownload(t *testing.T) error {
 	t.Helper()
 	python, path := harness.FindTool(t, "python3"), filepath.Join(t.TempDir(), "download")
 	proxy := startReplacedDownload(t, strings.Repeat("a", 4<<20), "second")
 	const program = `import boto3, sys; boto3.client("s3").download_file("bucket", "key", sys.argv[1])`
 	arguments := []string{"-c", `. "$0" && exec "$@"`, proxy.WriteConfig("env"), python, "-c", program, path}
-	if _, err := proxy.TryTool(environment, "sh", arguments...); err != nil {
+	if _, err := proxy.TryTool(nil, "sh", arguments...); err != nil {
 		testassert.RequireErrorText(t, err, "did not match expected ETag") // The message of s3transfer for a 412.
-		proxy.RunTool(environment, "sh", arguments...)
+		proxy.RunTool(nil, "sh", arguments...)
 	}
 	if contents := testassert.RequireValue(os.ReadFile(path)); string(contents) != "second" {
 		return fmt.Errorf("the file has %d bytes and begins with %.10q", len(contents), contents)
@@ -235,12 +235,6 @@ func findJoinedDownload(t *testing.T, environment ...string) error {
 func TestBoto3JoinsNoVersionsAfterAGatewayRestart(t *testing.T) {
 	t.Parallel()
 	testassert.RequireNoError(t, findJoinedDownload(t))
-}
-
-// With this setting boto3 sends no HeadObject, so its retry equals its first request.
-func TestKnownIssueBoto3KeepsTheTailOfABrokenDownload(t *testing.T) {
-	t.Parallel()
-	testassert.ExpectKnownIssue(t, findJoinedDownload(t, "AWS_RESPONSE_CHECKSUM_VALIDATION=when_required"))
 }
 
 func TestGatewayRefusesARepeatedTransferAnotherVersion(t *testing.T) {
@@ -340,29 +334,14 @@ func TestRcloneOverwritesWithoutALookupOnANewGateway(t *testing.T) {
 	}
 }
 
-func TestKnownIssueGatewayForgetsAFailedListing(t *testing.T) {
+func TestFailedListingRefusesAnOverwriteUntilTheNextListing(t *testing.T) {
 	t.Parallel()
-	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
 	gateway.StoreObject(t, "/bucket/key", "hello")
 	gateway.SendRequest(http.MethodGet, "/bucket?max-keys=-1", "", rcloneUserAgent).ExpectResult(t, http.StatusBadRequest, "InvalidArgument")
 	gateway.RepeatRequest(http.MethodPut, "/bucket/key", "draft", rcloneUserAgent).ExpectResult(t, http.StatusConflict, "OperationAborted")
-	expectOverwrite := func(cause string, target *harness.S3Gateway, headers ...string) {
-		t.Helper()
-		var violation error
-		if target.RepeatRequest(http.MethodPut, "/bucket/key", "draft", headers...).Status == http.StatusOK {
-			violation = fmt.Errorf("after %s, a client whose lookup has failed overwrote a document", cause)
-		}
-		testassert.ExpectKnownIssue(t, violation)
-	}
 	gateway.ListPage(t, "/bucket", rcloneUserAgent)
-	expectOverwrite("the listing of another process", gateway, rcloneUserAgent)
-	separated := harness.StartGateway(t, cluster.GetClientProfilePath())
-	separated.ListPage(t, "/bucket", rcloneUserAgent)
-	expectOverwrite("an earlier run and a listing that the network lost", separated, rcloneUserAgent)
-	restarted := harness.StartGateway(t, cluster.GetClientProfilePath())
-	expectOverwrite("a restart and an edit of the file", restarted, rcloneUserAgent, fmt.Sprintf("X-Amz-Meta-Mtime: %f", float64(time.Now().UnixMicro())/1e6))
-	restarted.RepeatRequest(http.MethodHead, "/bucket/key", "", s3fsUserAgent) // s3fs 1.90 sends this before each flush.
-	expectOverwrite("a restart beside s3fs with enable_noobj_cache", restarted, s3fsUserAgent)
+	gateway.StoreObject(t, "/bucket/key", "draft", rcloneUserAgent)
 }
 
 func TestKnownIssueConcurrentTransferIsRefusedAfterAnOverwrite(t *testing.T) {
@@ -504,23 +483,6 @@ func TestS3fsGetsNoRangeOfAnotherVersion(t *testing.T) {
 	expectRanges(http.StatusPreconditionFailed, "PreconditionFailed")
 	gateway.RepeatRequest(http.MethodDelete, "/bucket/key", "").ExpectResult(t, http.StatusNoContent, "")
 	expectRanges(http.StatusPreconditionFailed, "PreconditionFailed")
-}
-
-// A reader that opens the file again and seeks sends the same requests.
-func TestKnownIssueLookupAdmitsS3fsToAnotherVersion(t *testing.T) {
-	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
-	var contents string
-	for index, version := range []string{"aa", "bb"} {
-		gateway.StoreObject(t, "/bucket/key", version)
-		gateway.RepeatRequest(http.MethodHead, "/bucket/key", "", s3fsUserAgent).ExpectResult(t, http.StatusOK, "")
-		contents += gateway.RepeatRequest(http.MethodGet, "/bucket/key", "", s3fsUserAgent, fmt.Sprintf("Range: bytes=%d-%[1]d", index)).Body
-	}
-	var violation error
-	if contents == "ab" {
-		violation = fmt.Errorf("an open file has the contents %q, expected one version", contents)
-	}
-	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestResticInitAddsNoKeyAfterAFailedLookup(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/xml"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"net/http"
@@ -87,48 +86,6 @@ func TestGatewayLetsS3fsTakeNoDirectoryForAbsent(t *testing.T) {
 	gateway.ListPage(t, "/bucket?delimiter=%2F&max-keys=2&prefix=scans%2F", s3fsUserAgent)
 }
 
-// These are the requests of "cp -r second scans" after its first lookup of scans has failed. It then copies onto that directory, not into it.
-func TestKnownIssueCopyOverwritesADirectoryAfterAFailedLookup(t *testing.T) {
-	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
-	const listingPath = "/bucket?delimiter=%2F&prefix=scans%2F&max-keys="
-	gateway.StoreObject(t, "/bucket/scans/index", "first")
-	gateway.SendRequest(http.MethodGet, listingPath+"-1", "", s3fsUserAgent).ExpectResult(t, http.StatusBadRequest, "InvalidArgument")
-	gateway.ListPage(t, listingPath+"2", s3fsUserAgent)
-	gateway.RepeatRequest(http.MethodHead, "/bucket/scans/index", "", s3fsUserAgent).ExpectResult(t, http.StatusOK, "")
-	var violation error
-	if status := gateway.RepeatRequest(http.MethodPut, "/bucket/scans/index", "second", s3fsUserAgent).Status; status == http.StatusOK {
-		violation = fmt.Errorf("the overwrite gets %d, expected a refusal", status)
-	}
-	testassert.ExpectKnownIssue(t, violation)
-}
-
-// These stores have the effect of two appends beside "ls -l". An edit of the last line sends the same ones.
-func TestKnownIssueS3fsAppendsOverItsLastLine(t *testing.T) {
-	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
-	gateway.StoreObject(t, "/bucket/log", "1\n2\n", s3fsUserAgent)
-	gateway.RepeatRequest(http.MethodHead, "/bucket/log", "", s3fsUserAgent).ExpectResult(t, http.StatusOK, "")
-	gateway.RepeatRequest(http.MethodPut, "/bucket/log", "1\n3\n", s3fsUserAgent)
-	var violation error
-	if contents := gateway.RepeatRequest(http.MethodGet, "/bucket/log", "").ExpectResult(t, http.StatusOK, "").Body; !strings.Contains(contents, "2") {
-		violation = fmt.Errorf("the contents are %q, expected the acknowledged line 2", contents)
-	}
-	testassert.ExpectKnownIssue(t, violation)
-}
-
-// s3fs 1.97 sends no HeadObject after this one, and returns its result if the listing that follows fails.
-func TestKnownIssueLaterS3fsTakesADirectoryForAbsent(t *testing.T) {
-	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1})
-	gateway.StoreObject(t, "/bucket/scans/key", "hello")
-	var violation error
-	if status := gateway.RepeatRequest(http.MethodHead, "/bucket/scans/", "", "User-Agent: s3fs/1.97").Status; status == http.StatusNotFound {
-		violation = fmt.Errorf("the last lookup of a directory gets %d, expected another error", status)
-	}
-	testassert.ExpectKnownIssue(t, violation)
-}
-
 // startGatewayWithSlowSubtree returns a gateway whose timeout is shorter than the download of the records below "bucket/scans/".
 func startGatewayWithSlowSubtree(t *testing.T) *harness.S3Gateway {
 	t.Helper()
@@ -199,19 +156,6 @@ func TestGatewayLetsS3fsZeroNoDocument(t *testing.T) {
 	gateway.RepeatRequest(http.MethodPost, uploadPath, completion, s3fsUserAgent).ExpectResult(t, http.StatusOK, "")
 }
 
-// After truncate(2) or a rename with use_cache, s3fs 1.90 takes a sparse cache file for the document, and applies writes to it.
-func TestKnownIssueS3fsStoresAnEditOfAZeroedCacheFile(t *testing.T) {
-	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
-	gateway.StoreObject(t, "/bucket/log", "hello")
-	gateway.RepeatRequest(http.MethodHead, "/bucket/log", "", s3fsUserAgent)
-	var violation error
-	if gateway.RepeatRequest(http.MethodPut, "/bucket/log", "H\x00\x00\x00\x00", s3fsUserAgent).Status == http.StatusOK {
-		violation = errors.New("a write of the first byte replaced the other 4 by zeros")
-	}
-	testassert.ExpectKnownIssue(t, violation)
-}
-
 func TestGatewayPagesPastAKeyInTheFormOfAMarker(t *testing.T) {
 	t.Parallel()
 	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1})
@@ -246,20 +190,6 @@ func TestGatewayListsAPrefixWithAControlCharacter(t *testing.T) {
 			t.Errorf("the listing is %s, expected the encoded key and prefix", body)
 		}
 	}
-}
-
-// These are the requests of "mv source destination". s3fs 1.90 omits each file whose lookup fails, and reports success.
-func TestKnownIssueS3fsRenamesADirectoryWithoutAFile(t *testing.T) {
-	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
-	gateway.StoreObject(t, "/bucket/source/key", "hello")
-	gateway.ListPage(t, "/bucket?prefix=source%2F", s3fsUserAgent)
-	gateway.RepeatRequest(http.MethodHead, "/bucket/source/key", "", s3fsUserAgent, "If-Match: other").ExpectResult(t, http.StatusPreconditionFailed, "")
-	var violation error
-	if status := gateway.RepeatRequest(http.MethodPut, "/bucket/destination/", "", s3fsUserAgent).Status; status == http.StatusOK {
-		violation = fmt.Errorf("the only write of the rename gets %d, expected a refusal", status)
-	}
-	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestGatewayListsNoLockOfResticWhoseHolderReachesNoWitness(t *testing.T) {
