@@ -1,4 +1,4 @@
-# `status` called a healthy archive failed over a slow downlink (narrowed)
+# `status` called a healthy archive failed over a slow downlink
 
 - **Found by:** An independent tester of the operator's tools, as a lead. Real processes confirmed it.
 - **Symptom:** With 1,024 groups at 256 kbit/s, two runs reported 29 and 40 groups without a majority, and up to 1,916 stranded documents. At 128 kbit/s they reported 620 and 712 groups.
@@ -10,6 +10,7 @@
 - **Third fix:** Beside a large outage, silent groups occupied every call of a repetition, which then ended. A repetition now calls every target. Its window doubles for each quarter of a timeout without a reply,
   because such calls do not load the link, and shrinks only after a congested pass. With 374 of 1,024 groups down, three runs at 128 kbit/s each reported 374, in 52 to 55 s. Alternating runs without it reported 700, 568 and 617.
 - **Cost:** On such a link a real outage takes further timeouts, in at most five repetitions. An independent tester measured 132 to 174 s beside an outage at 128 kbit/s, against 64 to 70 s before the third fix.
-- **Still open:** One of about 100 runs of that tester reported 989 groups for 331; before the third fix, 3 of 20 were wrong. It did not repeat, so its cause is unconfirmed.
+- **What remained:** One of about 100 runs of that tester reported 989 groups for 331; before the third fix, 3 of 20 were wrong. It did not repeat, so its cause is unconfirmed.
   One way to that result is a link that stalls for a whole pass after a few prompt replies. The client then sees exactly what it would in an outage of those groups. Further passes would only lengthen the stall that it takes.
-- **Test:** `TestKnownIssueSweepMistakesAStalledLinkForAnOutage`, `TestSweepOnACongestedLinkDoesNotOverstateAnOutage`, `TestSweepRepeatsOnlyCallsThatFailedOnACongestedLink`, `TestSweepCompletesBehindLateAndLostReplies`.
+- **Replaced by** [one rule for all commands](../own-link-or-outage.md), which pings other peers and so tells a stall from an outage.
+- **Test:** `TestSweepBlamesExactlyTheSilentTargets`.
