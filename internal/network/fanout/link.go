@@ -71,7 +71,9 @@ func (l *linkState) wasResponsive(failed *attempt, duration time.Duration) bool 
 	return failed.longestGap <= maxGap
 }
 
-func (l *linkState) wasCongested(period time.Duration) bool { return time.Since(l.congestedAt) <= period }
+func (l *linkState) wasCongested(period time.Duration) bool {
+	return time.Since(l.congestedAt) <= period
+}
 
 func (l *linkState) updateGap(running *attempt) {
 	running.longestGap = max(running.longestGap, min(time.Since(l.confirmedAt), time.Since(running.startedAt)))
