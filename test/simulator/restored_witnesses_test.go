@@ -158,7 +158,7 @@ func TestRecreatedReplicasOfAGroupThatHasRunDoNotVote(t *testing.T) {
 		c.loadObjects(smallObjectSize)
 		backups := c.backUpWitnesses()
 		for index, backup := range backups {
-			backups[index].image.records, backups[index].tableFile = witness.CreateBootstrapRecords(backup.host.record.ID, c.bootstrapRoutes), nil
+			backups[index].image.records, backups[index].tableFile = witness.EncodeBootstrapRecords(backup.host.record.ID, c.bootstrapRoutes, protocol.NewestFormat), nil
 		}
 		c.restoreWitnesses(backups)
 		c.RunFor(time.Minute)

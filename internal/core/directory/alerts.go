@@ -69,8 +69,8 @@ func (t *Table) CountAlertClears(id protocol.PeerID) uint64 {
 	return uint64(len(byPeer.clears)+len(byDomain.clears)) + byPeer.clearedBelow.serial + byDomain.clearedBelow.serial
 }
 
-// CreateClearOrder returns the order that ends the known alerts on peers and on domain, which may be empty.
-func (t *Table) CreateClearOrder(peers []protocol.PeerID, domain string) protocol.Order {
+// createClearOrder returns the order that ends the known alerts on peers and on domain, which may be empty.
+func (t *Table) createClearOrder(peers []protocol.PeerID, domain string) protocol.Order {
 	alerts := t.Orders.listDomainAlerts(domain)
 	for _, id := range peers {
 		record, _ := t.Peers.GetPeer(id)
@@ -80,10 +80,10 @@ func (t *Table) CreateClearOrder(peers []protocol.PeerID, domain string) protoco
 	return newClearOrder(peers, domain, alerts)
 }
 
-// CreateClearOrders splits the result of CreateClearOrder, so that the order with domain lists only the alerts on domain.
+// CreateClearOrders splits the result of createClearOrder, so that the order with domain lists only the alerts on domain.
 // It would otherwise end another alert also for each peer that moves into domain later.
 func (t *Table) CreateClearOrders(peers []protocol.PeerID, domain string) []protocol.Order {
-	order, domainOrder := t.CreateClearOrder(peers, domain), newClearOrder(peers, domain, t.Orders.listDomainAlerts(domain))
+	order, domainOrder := t.createClearOrder(peers, domain), newClearOrder(peers, domain, t.Orders.listDomainAlerts(domain))
 	if domain == "" || len(order.ClearedAlerts) == len(domainOrder.ClearedAlerts) {
 		return []protocol.Order{order}
 	}

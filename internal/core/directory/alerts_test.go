@@ -19,14 +19,14 @@ func createAlertTable(orders ...protocol.Order) *Table {
 
 func TestClearEndsOnlyTheAlertsThatItsSignerHasSeen(t *testing.T) {
 	seen := protocol.Order{Serial: 600_000, Kind: protocol.OrderAlert, Domain: "north"}
-	clearing := createAlertTable(seen).CreateClearOrder(nil, "north")
+	clearing := createAlertTable(seen).createClearOrder(nil, "north")
 	if createAlertTable(seen, clearing).Peers.IsAlerted(1) || !createAlertTable(clearing, seen).Peers.IsEligible(1) {
 		t.Error("the peer is alerted after the clear order, expected it to be eligible in either order of arrival")
 	}
 	for _, unseen := range []protocol.Order{
 		{Serial: 10, Kind: protocol.OrderAlert, Domain: "north"}, {Serial: 10, Kind: protocol.OrderAlert, Peers: []protocol.PeerID{1}},
 	} {
-		for _, table := range []*Table{createAlertTable(seen, clearing, unseen), createAlertTable(unseen, clearing, seen), createAlertTable(unseen, createAlertTable().CreateClearOrder(nil, "north"))} {
+		for _, table := range []*Table{createAlertTable(seen, clearing, unseen), createAlertTable(unseen, clearing, seen), createAlertTable(unseen, createAlertTable().createClearOrder(nil, "north"))} {
 			if !table.Peers.IsAlerted(1) || table.Peers.IsEligible(1) {
 				t.Errorf("a clear order ended the alert %+v, which its signer had not seen", unseen)
 			}
@@ -88,7 +88,7 @@ func TestClearOfADomainKeepsOtherAlertsOnAMovedPeer(t *testing.T) {
 
 func TestClearedPeerObeysTheAlertOfItsNextDomain(t *testing.T) {
 	table := createAlertTable(protocol.Order{Serial: 1, Kind: protocol.OrderAlert, Domain: "south"}, protocol.Order{Serial: 2, Kind: protocol.OrderAlert, Domain: "north"})
-	testassert.RequireValue(table.MergeOrder(SignOrder(orderKey, table.CreateClearOrder([]protocol.PeerID{1}, ""))))
+	testassert.RequireValue(table.MergeOrder(SignOrder(orderKey, table.createClearOrder([]protocol.PeerID{1}, ""))))
 	wasAlerted := table.Peers.IsAlerted(1)
 	if table.Peers.MergePeer(protocol.PeerRecord{ID: 1, Revision: 2, Domain: "south"}); wasAlerted || !table.Peers.IsAlerted(1) {
 		t.Errorf("the cleared peer is alerted before and after its move: %t, %t; expected false, true", wasAlerted, table.Peers.IsAlerted(1))

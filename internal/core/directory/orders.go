@@ -83,7 +83,7 @@ func (o *Orders) addOrder(signed protocol.SignedOrder) (*protocol.Order, error) 
 
 // internCertificate lets the orders of one administrator share its certificate, which is larger than most of them.
 func (o *Orders) internCertificate(certificate []byte) []byte {
-	const searchedOrderCount = 64
+	const searchedOrderCount = 64 // An archive has few administrators, so a recent order has the same signer.
 	for _, stored := range o.stored[max(len(o.stored)-searchedOrderCount, 0):] {
 		if bytes.Equal(stored.signed.Certificate, certificate) {
 			return stored.signed.Certificate

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// neighborCount is the number of outgoing links that a peer maintains.
+	// neighborCount is the number of outgoing links that a peer maintains. With its subscribers that is about six, which keeps a random graph connected.
 	neighborCount = 3
 	// maxSubscriberCount bounds the incoming links. A dropped subscriber still pulls.
 	maxSubscriberCount = 16

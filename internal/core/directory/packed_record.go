@@ -44,7 +44,7 @@ const (
 	formCount
 )
 
-// The dictionary takes failure domains up to one size, and software versions up to a larger one.
+// The dictionary never shrinks, so its size is bounded. Failure domains, which may all differ, leave room for the software versions, which most peers share.
 const (
 	maxDomainDictionarySize = 768
 	maxDictionarySize       = 896

@@ -38,7 +38,8 @@ func (c *cumulativeCounts) getTotal() int { return int(c[peerBucketCount-1]) }
 
 // splitIndex converts an index over all buckets to a bucket and an index in it.
 func (c *cumulativeCounts) splitIndex(index int) (highByte, localIndex int) {
-	if highByte, _ = slices.BinarySearch(c[:], int32(index+1)); highByte > 0 {
+	highByte, _ = slices.BinarySearch(c[:], int32(index+1))
+	if highByte > 0 {
 		index -= int(c[highByte-1])
 	}
 	return highByte, index

@@ -8,12 +8,13 @@ import (
 )
 
 const (
-	// MaxPeerCount is the largest number of unexpired peer records in a table.
+	// MaxPeerCount is the largest number of unexpired peer records in a table. It is 20 times the 12,000 peers that the archive is sized for.
 	MaxPeerCount = 1 << 18
 	// MaxScanLength bounds the records that one choice of peers examines. IDs are random, so any range of them is a uniform sample.
 	MaxScanLength = 1024
 	// maxIDCount also counts expired peers. It is 12 years of 12,000 peers that lose 5% an hour, without any revocation.
-	maxIDCount   = 1 << 26
+	maxIDCount = 1 << 26
+	// maxFaultSize leaves room for the faults of later releases, which a peer passes on without knowing them.
 	maxFaultSize = 32
 	// MaxAddressSize is the largest PeerRecord.Address, in bytes: a DNS name and a port.
 	MaxAddressSize = 261

@@ -17,6 +17,7 @@ const (
 	maxUrgentTokenCount = 16
 	// A peer gets a pushed entry from about five links. A push above maxEagerSize is therefore first offered as digests.
 	maxEagerSize = 1 << 10
+	// After offerTimeout a link gets every offered entry, so a lost reply costs only bytes.
 	offerTimeout = 3 * time.Second
 	// recentPeriod is the longest time for which a peer declines offers of a changed entry.
 	recentPeriod = 2 * time.Minute

@@ -20,8 +20,10 @@ const (
 	maxWindowSize = 32
 	// maxSuccessorCount bounds the reports of one peer, and so those of a few that are cut off together.
 	maxSuccessorCount = 128
-	helperCount       = 2
+	// helperCount other peers ping too, so that one broken link causes no report.
+	helperCount = 2
 	// reportDeferral is the time for which a peer that is found unresponsive in a mass failure is not reported.
+	// A split that heals within it costs no gossip.
 	reportDeferral = 48 * time.Hour
 )
 

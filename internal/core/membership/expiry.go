@@ -10,6 +10,7 @@ import (
 )
 
 const (
+	// expiryInterval is a small part of minAddressLifetime. Each pass visits every record.
 	expiryInterval = 10 * time.Minute
 	// An absent peer's address expires after maxAddressLifetime, or after
 	// minAddressLifetime if recentAddressCount other peers have been absent for less time.
@@ -19,7 +20,7 @@ const (
 	// Each peer keeps the addresses of the next retainedAddressCount absent peers on the ring, and gossip sometimes
 	// dials one. Otherwise the two sides of a split that outlasts the lifetime would never find each other.
 	retainedAddressCount = 8
-	// holderPageSize is the number of records in one message of retainRecordedHolders.
+	// holderPageSize is the number of records in one message of retainRecordedHolders, which the largest records keep below protocol.MaxMessageSize.
 	holderPageSize = 512
 )
 
@@ -47,7 +48,8 @@ func retainRecordedHolders(c peerContext, listHolders HolderLister, previous gro
 		var records []protocol.PeerRecord
 		for _, load := range listHolders(group) {
 			if record, _ := c.table.Peers.GetPeer(load.Holder); c.table.Peers.IsAbsent(load.Holder) && !c.table.Peers.IsRetired(load.Holder) {
-				if holders[load.Holder] = true; !record.IsExpired() {
+				holders[load.Holder] = true
+				if !record.IsExpired() {
 					records = append(records, record)
 				}
 			}

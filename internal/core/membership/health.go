@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	// checkInterval lets a peer find a fault, and announce it, well within protocol.GracePeriod.
 	checkInterval = 10 * time.Second
 	// A disk hangs if a write outlasts hungTickCount ticks. A tick that is late by maxTickDelay does not count, because the CPU may be the cause.
 	diskTickInterval = time.Second
@@ -63,7 +64,8 @@ func NewHealth(r *reactor.Reactor, table *directory.Table, gossip *directory.Gos
 // SetFault records a fault, or its end if cause is nil.
 func (h *Health) SetFault(fault protocol.RefusalReason, cause error) {
 	wasPresent := h.causes[fault] != nil
-	if h.causes[fault] = cause; wasPresent == (cause != nil) {
+	h.causes[fault] = cause
+	if wasPresent == (cause != nil) {
 		return
 	}
 	if cause != nil {
@@ -92,7 +94,8 @@ func (h *Health) probeDisk() {
 		if now-dueAt < maxTickDelay {
 			tickCount++
 		}
-		if dueAt = now + interval; tickCount < hungTickCount {
+		dueAt = now + interval
+		if tickCount < hungTickCount {
 			ticker.Reset(interval)
 		} else {
 			h.SetFault(protocol.RefusalHungDisk, fmt.Errorf("a write has not finished after %s", (now-startedAt).Round(time.Second)))

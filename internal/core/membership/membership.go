@@ -7,7 +7,11 @@
 //	health.go      checks this peer's own disk and connections
 //	draw.go        draws peers at random
 //
-// All of this is soft state in the directory. It steers placement, and never decides custody or a quorum.
+// Invariants:
+//   - All of this is soft state in the directory. It steers placement, and never decides custody or a quorum.
+//   - A peer is reported absent only if two peers fail to reach the same revision of its record. A higher revision ends that.
+//   - Only a peer itself announces its fault.
+//
 // The package is deterministic and performs no I/O of its own.
 package membership
 
@@ -53,7 +57,8 @@ func collectResults[Result any](peers []protocol.PeerID, start func(protocol.Pee
 	for index, peer := range peers {
 		start(peer, func(result Result) {
 			results[index] = result
-			if pendingCount--; pendingCount == 0 {
+			pendingCount--
+			if pendingCount == 0 {
 				done(results)
 			}
 		})

@@ -7,9 +7,11 @@ import (
 	"custody/internal/core/ledger"
 	"custody/internal/core/multiraft"
 	"custody/internal/core/statemachine"
-	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
+
+// A generation begins without a leader to join. Its first replicas therefore start from a ledger that they construct:
+// an empty one in a new archive, and that of a survivor in a recovery.
 
 // PlanBootstrapRoutes assigns replicas evenly to peers, in distinct failure domains where that keeps them even.
 // It requires at least witnessCount peers.
@@ -51,11 +53,6 @@ func EncodeBootstrapRecords(self protocol.PeerID, routes []protocol.Route, forma
 		}
 	}
 	return records
-}
-
-// GetReplicaState returns what this peer knows about a group.
-func (s *Service) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
-	return s.host.GetReplicaState(group)
 }
 
 // BootstrapGeneration starts the generation of a granted claim, with this peer as its only witness. It replies with the Route, or an Error.
@@ -101,28 +98,4 @@ func decodeUnappliedEntries(source *multiraft.Replica) ledger.UnconfirmedLog {
 		log.Entries = append(log.Entries, *mustDecodeCommand(command))
 	}
 	return log
-}
-
-// GetReplica returns the local replica of a group, or nil.
-func (s *Service) GetReplica(group protocol.GroupID) *multiraft.Replica {
-	return s.host.GetReplica(group)
-}
-
-// ExecuteAsLeader runs a request of a recovery on this peer's own behalf, or replies with an Error if it does not lead the group.
-func (s *Service) ExecuteAsLeader(group protocol.GroupID, request protocol.Message, reply func(protocol.Message)) {
-	if l := s.leaderships[group]; l != nil {
-		l.executeRequest(protocol.Caller{ID: s.reactor.Self, Role: protocol.RolePeer}, request, timing.GroupRequestTimeout, reply)
-	} else {
-		reply(protocol.NewError(protocol.CodeNoMajority, "witness %s does not lead group %d", s.reactor.Self, group))
-	}
-}
-
-// ObserveLeaderships sets a callback that runs when this peer begins a term as the leader of a group.
-func (s *Service) ObserveLeaderships(observer func(*Leader)) {
-	s.leadershipObserver = observer
-}
-
-// CreateBootstrapRecords is EncodeBootstrapRecords for protocol.NewestFormat.
-func CreateBootstrapRecords(self protocol.PeerID, routes []protocol.Route) [][]byte {
-	return EncodeBootstrapRecords(self, routes, protocol.NewestFormat)
 }

@@ -9,7 +9,9 @@ import (
 )
 
 const (
-	maxEventCount     = 32768
+	// maxEventCount covers minutes of a full group, which commits about 65 epochs a second. A client that falls further behind is told of the gap.
+	maxEventCount = 32768
+	// eventsIdleTimeout is the longest pause between two polls that protocol.GetEvents permits.
 	eventsIdleTimeout = 30 * time.Second
 	// A page ends with the entry of its pageEventCount-th event. An unbounded one could outlast every timeout on a slow uplink.
 	pageEventCount = 1024

@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	// maxForwardCount bounds the memory of small requests, which maxForwardSize would not.
 	maxForwardCount = 4096
 	// maxForwardSize is the number of waiting bytes from which a request is refused. Forwarded requests
 	// share a send queue with Raft's messages, and must not fill it.
@@ -49,7 +50,8 @@ func (f *forwarder) addRequest(follower *multiraft.Replica, size int, fail reply
 		f.callCount--
 		f.byteCount -= size
 		_, isWaiting := f.waiting[follower][id]
-		if delete(f.waiting[follower], id); len(f.waiting[follower]) == 0 {
+		delete(f.waiting[follower], id)
+		if len(f.waiting[follower]) == 0 {
 			delete(f.waiting, follower)
 		}
 		return isWaiting
@@ -77,6 +79,7 @@ func (f *forwarder) forwardRequest(
 
 // delayRefusal passes an error to fail when follower learns of a leader, or else refusal after maxDelay. size is that of the request.
 func (f *forwarder) delayRefusal(follower *multiraft.Replica, size int, maxDelay time.Duration, refusal *protocol.Error, fail replyFunc) {
+	// The groups without a leader leave half of the capacity to those that can answer.
 	if f.callCount >= maxForwardCount/2 || f.byteCount+size >= maxForwardSize/2 {
 		fail(refusal)
 		return

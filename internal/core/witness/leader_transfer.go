@@ -109,7 +109,8 @@ func (r *repairer) seekFasterLeader() {
 			if err == nil && state.Uplink > highestUplink {
 				fastest, highestUplink = member, state.Uplink
 			}
-			if pendingCount--; pendingCount == 0 && fastest.Replica != 0 && r.leader.IsCurrent() && r.transferLeadershipTo(fastest) {
+			pendingCount--
+			if pendingCount == 0 && fastest.Replica != 0 && r.leader.IsCurrent() && r.transferLeadershipTo(fastest) {
 				r.reactor.Logger.Info("transferring a leadership to a witness with a faster uplink", "group", r.group, "peer", fastest.Peer)
 			}
 		})

@@ -17,7 +17,8 @@ const (
 	// An object is reported overdue to its holder within twice overdueScanInterval after its epoch ends, if the queue is short.
 	overdueScanInterval = 15 * time.Second
 	// For notificationPeriod after a peer's restart, a new leader notifies it too, and a notification that fails is repeated.
-	notificationPeriod     = 3 * time.Minute
+	notificationPeriod = 3 * time.Minute
+	// notificationRetryDelay is also the timeout of a notification, so it allows for a handshake on a slow link.
 	notificationRetryDelay = 5 * time.Second
 	// maxNotificationCallCount bounds the notifications in flight.
 	maxNotificationCallCount = 16

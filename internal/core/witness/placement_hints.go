@@ -19,14 +19,16 @@ type collector struct {
 }
 
 func (p *placer) getHints() *protocol.PlacementHints {
-	table := p.table
-	fairLoad := p.leader.GetLedger().GetRecords().GetObjectCount() * table.GetArchive().GroupCount / max(1, table.Peers.GetEligibleCount())
+	table, stored := p.table, p.leader.GetLedger().GetRecords()
+	// Object IDs are uniform, so this group stands for every other in the estimate of a peer's fair load.
+	eligibleCount, archiveObjectCount := table.Peers.GetEligibleCount(), stored.GetObjectCount()*table.GetArchive().GroupCount
+	fairLoad := archiveObjectCount / max(1, eligibleCount)
 	// The margin keeps most batches of uneven objects below MaxBatchSize.
-	sizeLimit := int(protocol.MaxBatchSize * 3 / 4 / p.leader.GetLedger().GetRecords().GetMeanObjectSize())
-	hints := &protocol.PlacementHints{FairLoad: fairLoad, BatchLimit: max(1, min(fairLoad/minBatchesPerPeer, sizeLimit, protocol.MaxBatchCount))}
-	groupByteCount := int64(p.leader.GetLedger().GetRecords().GetObjectCount()) * p.leader.GetLedger().GetRecords().GetMeanObjectSize()
-	hints.FairByteCount = groupByteCount * int64(table.GetArchive().GroupCount) / int64(max(1, table.Peers.GetEligibleCount()))
-	hints.EligibleCount = table.Peers.GetEligibleCount()
+	sizeLimit := int(protocol.MaxBatchSize * 3 / 4 / stored.GetMeanObjectSize())
+	hints := &protocol.PlacementHints{
+		FairLoad: fairLoad, FairByteCount: int64(archiveObjectCount) * stored.GetMeanObjectSize() / int64(max(1, eligibleCount)),
+		EligibleCount: eligibleCount, BatchLimit: max(1, min(fairLoad/minBatchesPerPeer, sizeLimit, protocol.MaxBatchCount)),
+	}
 	isWitness := p.leader.GetRoute().HasPeer(p.collector.peer)
 	if p.reactor.GetNow() < p.collector.expiresAt && p.collector.count < hints.BatchLimit && table.Peers.IsEligible(p.collector.peer) && !isWitness {
 		hints.Collector, hints.CollectorRoom = p.collector.peer, hints.BatchLimit-p.collector.count

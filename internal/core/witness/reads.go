@@ -8,7 +8,9 @@ import (
 )
 
 const (
-	maxStoreDelay      = 2 * time.Second
+	// maxStoreDelay is enough for one read on slow links, and ends the delay of a reader that has vanished.
+	maxStoreDelay = 2 * time.Second
+	// maxStoreDelayCount bounds the objects whose writers the readers can hold up at once.
 	maxStoreDelayCount = 64
 )
 

@@ -27,7 +27,9 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 	}
 	if isForwarded {
 		isForRevokedPeer := s.table.Orders.MayProxyRevoked(caller.ID, message.Origin, message.Body.Message)
-		if isForwarded = getLedger(replica).GetRoute().HasPeer(caller.ID); !isForwarded && !isForRevokedPeer || caller.Role != protocol.RolePeer {
+		// The proxy of a revoked peer is no member, so a follower forwards its request once more.
+		isForwarded = getLedger(replica).GetRoute().HasPeer(caller.ID)
+		if !isForwarded && !isForRevokedPeer || caller.Role != protocol.RolePeer {
 			reply(protocol.NewError(protocol.CodeNotWitness, "%s may not forward requests of group %d", caller.ID, message.Group))
 			return
 		}
@@ -45,6 +47,7 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 	case s.leaderships[message.Group] != nil:
 		s.leaderships[message.Group].executeRequest(caller, message.Body.Message, limitTimeout(message, timing.GroupRequestTimeout), reply)
 	case leader == 0 && message.AwaitsLeader && !isForwarded:
+		// The last quarter of the caller's timeout is left for the refusal to arrive.
 		s.forwarder.delayRefusal(replica, message.Msgsize(), limitTimeout(message, timing.LeaderWaitTimeout)*3/4, s.newLeaderlessError(), reply)
 	case leader == 0 || leader == s.reactor.Self || isForwarded:
 		reply(s.newLeaderlessError())

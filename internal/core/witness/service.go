@@ -13,6 +13,7 @@ import (
 	"custody/internal/core/multiraft"
 	"custody/internal/core/placement"
 	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -96,6 +97,36 @@ func (s *Service) ObserveApplied(observer func(group protocol.GroupID, position 
 	s.host.ObserveApplied(observer)
 }
 
+// GetReplicaState returns what this peer knows about a group.
+func (s *Service) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
+	return s.host.GetReplicaState(group)
+}
+
+// GetReplica returns the local replica of a group, or nil.
+func (s *Service) GetReplica(group protocol.GroupID) *multiraft.Replica {
+	return s.host.GetReplica(group)
+}
+
+// ExecuteAsLeader runs a request of a recovery on this peer's own behalf, or replies with an Error if it does not lead the group.
+func (s *Service) ExecuteAsLeader(group protocol.GroupID, request protocol.Message, reply func(protocol.Message)) {
+	if l := s.leaderships[group]; l != nil {
+		l.executeRequest(protocol.Caller{ID: s.reactor.Self, Role: protocol.RolePeer}, request, timing.GroupRequestTimeout, reply)
+	} else {
+		reply(protocol.NewError(protocol.CodeNoMajority, "witness %s does not lead group %d", s.reactor.Self, group))
+	}
+}
+
+// ObserveLeaderships sets a callback that runs when this peer begins a term as the leader of a group.
+func (s *Service) ObserveLeaderships(observer func(*Leader)) {
+	s.leadershipObserver = observer
+}
+
+// SuspendReplicas ends the leaderships of a revoked peer, and returns the host of its replicas.
+func (s *Service) SuspendReplicas() *multiraft.Host {
+	s.host.ResignLeaderships()
+	return s.host
+}
+
 // BeginStop makes the peer transfer its leaderships and refuse new replicas.
 func (s *Service) BeginStop() {
 	s.host.BeginStop()
@@ -123,7 +154,8 @@ func (s *Service) expireRestarts() {
 			recent[peer] = restartedAt
 		}
 	}
-	if s.restarts = recent; len(recent) > 0 {
+	s.restarts = recent
+	if len(recent) > 0 {
 		s.expiryTimer.Reset(notificationPeriod)
 	}
 	for _, l := range s.leaderships {

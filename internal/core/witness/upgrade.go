@@ -50,7 +50,7 @@ func (f *formatRaiser) raiseFormat() {
 	}
 	switch {
 	case state.GetRecovery().NeedsUpgrade():
-		f.proposeCommand(&protocol.RecordProgress{UpgradedRoute: route.Position})
+		f.proposeOwnCommand(&protocol.RecordProgress{UpgradedRoute: route.Position})
 	case state.GetFormat() < target && !slices.ContainsFunc(route.Members, f.isOutdated):
 		f.pollMembers(route, target)
 	default:
@@ -70,13 +70,8 @@ func (f *formatRaiser) pollMembers(route protocol.Route, target protocol.FormatV
 			}
 			supportingCount++
 			if supportingCount == len(route.Members) && f.leader.GetRoute().Position == route.Position {
-				f.proposeCommand(&protocol.RaiseFormat{Version: target})
+				f.proposeOwnCommand(&protocol.RaiseFormat{Version: target})
 			}
 		})
 	}
-}
-
-// proposeCommand ignores the result, because the next attempt reads the ledger.
-func (f *formatRaiser) proposeCommand(command protocol.Command) {
-	f.leader.ProposeCommand(protocol.Caller{ID: f.reactor.Self, Role: protocol.RolePeer}, command, maxProposalCount, func(protocol.Message) {})
 }
