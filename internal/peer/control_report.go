@@ -63,15 +63,15 @@ func (p *Peer) applyDamageOrders(request control.Request) (err error) {
 func (p *Peer) createReport() control.Report {
 	report := control.Report{
 		Status:             p.collectStatus(false),
-		IsAlerted:          p.table.IsAlerted(p.GetID()),
-		IsDraining:         p.table.IsDraining(p.GetID()),
-		IsRevoked:          p.table.IsRevoked(p.GetID()),
-		IsOutdated:         p.table.GetTargetFormat() > protocol.NewestFormat,
+		IsAlerted:          p.table.Peers.IsAlerted(p.GetID()),
+		IsDraining:         p.table.Orders.IsDraining(p.GetID()),
+		IsRevoked:          p.table.Orders.IsRevoked(p.GetID()),
+		IsOutdated:         p.table.Orders.GetTargetFormat() > protocol.NewestFormat,
 		IsStateUnconfirmed: !p.stateAnnouncer.isConfirmed(),
 		HasWitnessLog:      !p.node.Witness.IsEmpty(),
-		OtherPeerCount:     p.table.GetEligibleCount(),
+		OtherPeerCount:     p.table.Peers.GetEligibleCount(),
 	}
-	if p.table.IsEligible(p.GetID()) {
+	if p.table.Peers.IsEligible(p.GetID()) {
 		report.OtherPeerCount--
 	}
 	if err := cmp.Or(p.disk.wipeErr, p.disk.witnessLogErr, p.tableSaver.reductionErr); err != nil {

@@ -214,7 +214,7 @@ func (p *Peer) createNode(self protocol.PeerRecord, contents *diskContents) (*no
 // updateConnectionLimit exempts a witness: every holder of its groups returns to it, and would pay a handshake each time.
 func (p *Peer) updateConnectionLimit() {
 	limit := holderConnectionLimit
-	if p.table.GetReplicaCount(p.GetID()) > 0 {
+	if p.table.Routes.GetReplicaCount(p.GetID()) > 0 {
 		limit = 0
 	}
 	p.host.Endpoint.SetConnectionLimit(limit)

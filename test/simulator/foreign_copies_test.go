@@ -547,7 +547,7 @@ func runEqualVersionScenario(c *cluster) {
 		}
 	}
 	for _, h := range revoked { // The loop may have stopped the only peer that has its order.
-		if !slices.ContainsFunc(c.listRunningHosts(), func(other *host) bool { return other.table.IsRevoked(h.record.ID) }) {
+		if !slices.ContainsFunc(c.listRunningHosts(), func(other *host) bool { return other.table.Orders.IsRevoked(h.record.ID) }) {
 			c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{h.record.ID}})
 		}
 	}

@@ -49,7 +49,7 @@ func TestCommandsOfEarlierRecoveryAreRefused(t *testing.T) {
 		suspended := c.listCandidates(holder)
 		c.destroyWitnesses()
 		c.recoverGroup(c.findRunningHost(holder))
-		suspended.table.MergeRoute(c.oracle.groups[0].route)
+		suspended.table.Routes.MergeRoute(c.oracle.groups[0].route)
 		for _, command := range []protocol.Command{
 			&protocol.FinishRecovery{Generation: 1}, &protocol.RecordProgress{Generation: 1, OpensGroup: true},
 			&protocol.Adopt{Holder: holder.record.ID, Labels: holder.disk.listBatches()[0].Labels, Generation: 1},
@@ -82,12 +82,12 @@ func (c *cluster) startTwoGenerations() (replaced *host) {
 	})
 	first.runThrough(recovery.StepBootstrap)
 	c.holdMessages(func(from, to *host, _ protocol.Message) bool {
-		return from != nil && to != nil && from.table.GetRoute(0).Position.GetGeneration() == 2
+		return from != nil && to != nil && from.table.Routes.GetRoute(0).Position.GetGeneration() == 2
 	})
 	removeCut := c.isolateHosts(replaced)
 	second := c.startRecovery(c.findRunningHost(replaced), recovery.Options{}).requireThrough(recovery.StepBootstrap)
 	second.process.Crash(true)
-	c.isolateHosts(c.hostsByID[second.table.GetRoute(0).Members[0].Peer])
+	c.isolateHosts(c.hostsByID[second.table.Routes.GetRoute(0).Members[0].Peer])
 	c.passMessages()
 	removeCut()
 	deliverBootstrap()
@@ -151,7 +151,7 @@ func TestRecoveryAcrossSkippedGenerationKeepsAdoptedCopy(t *testing.T) {
 		c.destroyWitnesses()
 
 		survivor.process.Resume()
-		c.waitForCondition(time.Minute, "the survivor knows generation 1", func() bool { return survivor.table.GetRoute(0).Position.GetGeneration() == 1 })
+		c.waitForCondition(time.Minute, "the survivor knows generation 1", func() bool { return survivor.table.Routes.GetRoute(0).Position.GetGeneration() == 1 })
 		c.recoverGroup(survivor)
 		// Generation 1 could also have adopted the copy of an aborted store, which no record makes a spare one.
 		aborted := protocol.CopyRef{Object: protocol.ObjectID{1}, Transfer: 2, Version: 2}
@@ -289,7 +289,7 @@ func TestRecoveryAsksHolderThatItsContactDoesNotKnow(t *testing.T) {
 }
 
 func isKnownPeer(table *directory.Table, h *host) bool {
-	_, isKnown := table.GetPeer(h.record.ID)
+	_, isKnown := table.Peers.GetPeer(h.record.ID)
 	return isKnown
 }
 
@@ -336,7 +336,7 @@ func TestStoreThatStartsAfterARecoveryLeavesNoCopy(t *testing.T) {
 		c.observeStep = func(reached step, h *host) {
 			c.assertTrue(reached != stepKeysWriting || h != receiver, "the receiver writes transfer %d of generation 0 after its listing", label.Transfer)
 		}
-		writer.table.MergePeer(receiver.record)
+		writer.table.Peers.MergePeer(receiver.record)
 		writer.process.Run(func() {
 			header := protocol.StreamHeader{Transfer: label.Transfer, Purpose: protocol.PurposeStore, Labels: []protocol.Label{label}}
 			c.openStream(writer.process, receiver.record.ID, header, func(int) bool { return true }, func(reply protocol.Message, err error) {

@@ -105,5 +105,5 @@ func (s *requestServer) handleFindRetiredPeers(request reactor.Request, query *p
 		request.Reply(protocol.NewError(protocol.CodeInvalid, "request names %d peers, expected at most %d", len(query.Peers), protocol.MaxCopyRefCount))
 		return
 	}
-	request.Reply(&protocol.RetiredPeers{Peers: slices.DeleteFunc(query.Peers, func(id protocol.PeerID) bool { return !s.table.IsRetired(id) })})
+	request.Reply(&protocol.RetiredPeers{Peers: slices.DeleteFunc(query.Peers, func(id protocol.PeerID) bool { return !s.table.Peers.IsRetired(id) })})
 }

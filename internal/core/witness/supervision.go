@@ -53,7 +53,7 @@ func (s *supervisor) superviseHolders() {
 	s.forwardWipeNotices()
 	s.probeTransfers()
 	for _, holder := range s.leader.GetLedger().GetDisputes().ListHolders() {
-		if s.table.IsRevoked(holder) {
+		if s.table.Orders.IsRevoked(holder) {
 			s.proposeOwnCommand(&protocol.EndDisputes{Holder: holder})
 		}
 	}
@@ -61,7 +61,7 @@ func (s *supervisor) superviseHolders() {
 
 // recordNoticeResult takes the error of a Recheck, in which CodeOverloaded is the holder's answer.
 func (s *supervisor) recordNoticeResult(holder protocol.PeerID, err error) {
-	if err != nil && protocol.GetCode(err) != protocol.CodeOverloaded && !s.table.IsAbsent(holder) && !slices.Contains(s.unresponsiveHolders, holder) {
+	if err != nil && protocol.GetCode(err) != protocol.CodeOverloaded && !s.table.Peers.IsAbsent(holder) && !slices.Contains(s.unresponsiveHolders, holder) {
 		s.unresponsiveHolders = append(s.unresponsiveHolders, holder)
 	}
 }
@@ -93,7 +93,7 @@ func (s *supervisor) sendDroppedWipeNotices() {
 	}
 	s.nextDroppedWipeTime = now + droppedWipeInterval
 	maps.DeleteFunc(dropped, func(holder protocol.PeerID, wipe ledger.DroppedWipe) bool {
-		return s.table.IsRetired(holder) || s.reactor.Clock.GetWallTime().Sub(wipe.Time) > droppedWipeLifetime
+		return s.table.Peers.IsRetired(holder) || s.reactor.Clock.GetWallTime().Sub(wipe.Time) > droppedWipeLifetime
 	})
 	holders := slices.Sorted(maps.Keys(dropped))
 	s.reactor.Random.Shuffle(len(holders), func(left, right int) { holders[left], holders[right] = holders[right], holders[left] })
@@ -139,7 +139,7 @@ func (s *supervisor) sendWipeNotices() {
 		}
 	}
 	due.forEachChunk(func(holder protocol.PeerID, copies []protocol.CopyRef) {
-		if s.table.IsRetired(holder) {
+		if s.table.Peers.IsRetired(holder) {
 			s.confirmedWipes = append(s.confirmedWipes, copies...)
 			return
 		}
@@ -168,7 +168,7 @@ func (s *supervisor) recordTransferReport(id protocol.TransferID) *protocol.Erro
 // mayAbortUnanswered reports whether a transfer may be aborted although its receiver has not answered a probe.
 // Restored witnesses may have lost the Commit of a store, and an abort would have its only copy wiped. Its receiver commits it again.
 func (s *supervisor) mayAbortUnanswered(isStore bool, receiver protocol.PeerID) bool {
-	return !isStore || !s.leader.MayBeRestored() || s.table.IsRetired(receiver)
+	return !isStore || !s.leader.MayBeRestored() || s.table.Peers.IsRetired(receiver)
 }
 
 // probeTransfers aborts each old transfer that its receiver is not working on.

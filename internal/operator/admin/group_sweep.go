@@ -123,8 +123,8 @@ var votingFaults = []protocol.RefusalReason{protocol.RefusalHungDisk, protocol.R
 func (a *Admin) countImpairedVoters(voters []protocol.PeerID) int {
 	return readTable(a, func(table *directory.Table) (count int) {
 		for _, id := range voters {
-			record, _ := table.GetPeer(id)
-			count += countIf(table.IsRevoked(id) || table.IsOutboundOnly(id) || slices.Contains(votingFaults, record.Fault))
+			record, _ := table.Peers.GetPeer(id)
+			count += countIf(table.Orders.IsRevoked(id) || table.Peers.IsOutboundOnly(id) || slices.Contains(votingFaults, record.Fault))
 		}
 		return count
 	})
