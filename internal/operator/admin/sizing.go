@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"custody/internal/base/health"
+	"custody/internal/base/units"
 	"custody/internal/protocol"
 )
 
@@ -33,4 +34,14 @@ func findOverloadedWitnesses(s *Survey) health.Finding {
 	return reportCount(count, "peer", health.LevelWarning, "witnesses_overloaded",
 		fmt.Sprintf("%%s with the records of over %d documents in memory", maxPeerRecordCount),
 		"add peers that accept inbound connections, to which groups then spread by themselves")
+}
+
+func findSlowWitnesses(s *Survey) health.Finding {
+	peers := s.listPeers(func(peer *Peer) bool {
+		return peer.ReplicaCount > 0 && peer.isUplinkMeasured && peer.UplinkBitsPerSecond < 8*protocol.MinWitnessUplink
+	})
+	finding := reportCount(len(peers), "peer", health.LevelWarning, "witnesses_slow",
+		fmt.Sprintf("a witness's traffic can make documents unreadable on %%s with an uplink below %s", units.Rate(protocol.MinWitnessUplink)),
+		"wait a minute for faster peers to take the seats. If it lasts, add peers that accept inbound connections, or have --max-upload raised")
+	return appendPeers(finding, peers, func(peer *Peer) string { return fmt.Sprintf("%s (%d seats)", peer.ID, peer.ReplicaCount) })
 }

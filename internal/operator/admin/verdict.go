@@ -34,6 +34,7 @@ var verdictRules = append([]verdictRule{
 	findFewDialablePeers,
 	findSlowHolders,
 	findFaultyPeers,
+	findSlowWitnesses,
 	findDegradedGroups,
 	findKeptCopies,
 	findOutdatedPeers,
