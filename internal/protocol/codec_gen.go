@@ -963,6 +963,200 @@ func (z *CheckCopies) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CheckTransfer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.Transfer))
+	o = msgp.AppendUint64(o, uint64(z.StoreSender))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.StoreLabels)))
+	for za0001 := range z.StoreLabels {
+		o, err = z.StoreLabels[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "StoreLabels", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CheckTransfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Transfer")
+				return
+			}
+			z.Transfer = TransferID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StoreSender")
+				return
+			}
+			z.StoreSender = PeerID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StoreLabels")
+			return
+		}
+		if cap(z.StoreLabels) >= int(zb0004) {
+			z.StoreLabels = (z.StoreLabels)[:zb0004]
+		} else {
+			z.StoreLabels = make([]Label, zb0004)
+		}
+		for za0001 := range z.StoreLabels {
+			bts, err = z.StoreLabels[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StoreLabels", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CheckTransfer) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.StoreLabels {
+		s += z.StoreLabels[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CheckUnlabelledBytes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.RequestsNotification)
+	o = msgp.AppendBool(o, z.ChecksSpares)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CheckUnlabelledBytes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.RequestsNotification, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestsNotification")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ChecksSpares, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChecksSpares")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CheckUnlabelledBytes) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CheckedTransfer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint32(o, uint32(z.History))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CheckedTransfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "History")
+				return
+			}
+			z.History = HistoryID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CheckedTransfer) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ClaimGenerations) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -2243,6 +2437,83 @@ func (z *CreateReplica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z CreateReplica) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DeclareFork) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ForeignTransfers)))
+	for za0001 := range z.ForeignTransfers {
+		o, err = z.ForeignTransfers[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ForeignTransfers", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.AssumesFork)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DeclareFork) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForeignTransfers")
+			return
+		}
+		if cap(z.ForeignTransfers) >= int(zb0002) {
+			z.ForeignTransfers = (z.ForeignTransfers)[:zb0002]
+		} else {
+			z.ForeignTransfers = make([]HeldTransfer, zb0002)
+		}
+		for za0001 := range z.ForeignTransfers {
+			bts, err = z.ForeignTransfers[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForeignTransfers", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AssumesFork, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AssumesFork")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DeclareFork) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.ForeignTransfers {
+		s += z.ForeignTransfers[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -16264,6 +16535,86 @@ func (z *UnconfirmedWipe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UnconfirmedWipe) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *UnlabelledBytesStatus) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendBool(o, z.MayHoldUnservedCopy)
+	o = msgp.AppendBool(o, z.IsNotificationDue)
+	o = msgp.AppendInt(o, z.RecordCount)
+	o = msgp.AppendBool(o, z.OmitsCaller)
+	o = msgp.AppendBool(o, z.ListsNoCopy)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UnlabelledBytesStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.MayHoldUnservedCopy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayHoldUnservedCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsNotificationDue, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsNotificationDue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RecordCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OmitsCaller, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OmitsCaller")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ListsNoCopy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListsNoCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *UnlabelledBytesStatus) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -139,6 +139,12 @@ type ReportDamage struct {
 // ConfirmWipes removes copies from the list of unconfirmed wipes. Only the leader proposes it.
 type ConfirmWipes struct {
 	Copies           []CopyRef
+	ForeignTransfers []HeldTransfer // Only for base_format.go.
+	AssumesFork      bool           // Only for base_format.go.
+}
+
+// DeclareFork records evidence that the group's log has had another history. Only the leader proposes it. The reply is Done.
+type DeclareFork struct {
 	ForeignTransfers []HeldTransfer // Are added to LedgerSnapshot.ForeignTransfers.
 	// AssumesFork raises LedgerSnapshot.UncomparedBelow over every inherited version, because a copy has an origin that no survivor has.
 	AssumesFork bool
@@ -223,6 +229,7 @@ func (*Abort) markCommand()          {}
 func (*Delete) markCommand()         {}
 func (*ReportDamage) markCommand()   {}
 func (*ConfirmWipes) markCommand()   {}
+func (*DeclareFork) markCommand()    {}
 func (*Adopt) markCommand()          {}
 func (*RecordProgress) markCommand() {}
 func (*Describe) markCommand()       {}

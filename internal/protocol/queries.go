@@ -117,18 +117,15 @@ func (p *RecordPage) IsRecovering() bool { return p.Incomplete && p.KeptObjectCo
 type CheckCopies struct {
 	Copies []CopyRef
 	// AwaitedTransfer, if not zero, delays the reply while that transfer is pending, for at most 1 s.
-	AwaitedTransfer TransferID
-	// RequestsNotification asks for a CopyNotification of every copy that the group records on the caller. Copies must be empty.
-	RequestsNotification bool
-	// ChecksUnservedCopies asks for CopyStatuses.MayHoldUnservedCopy. Copies must be empty.
-	ChecksUnservedCopies bool
+	AwaitedTransfer      TransferID
+	RequestsNotification bool // Only for base_format.go.
+	ChecksUnservedCopies bool // Only for base_format.go.
 	Digests              CopyDigests
 	// CommittedIndexes are those of the copies that the group has called current. A holder may omit those that it is sending. Sorted.
 	CommittedIndexes []int
-	ForeignIndexes   []int // Unused.
-	// ChecksSpares makes CopyStatuses.MayHoldUnservedCopy also tell that the group would rescue a spare copy. Copies must be empty.
-	ChecksSpares bool
-	Origins      []TransferOrigin // At most one for each transfer of Copies.
+	ForeignIndexes   []int            // Unused.
+	ChecksSpares     bool             // Only for base_format.go.
+	Origins          []TransferOrigin // At most one for each transfer of Copies.
 	// ConfirmsCurrent makes CopyStatusCurrent need a majority, because that answer ends the holder's checks until its next sweep.
 	ConfirmsCurrent bool
 }
@@ -188,31 +185,61 @@ const (
 type CopyStatuses struct {
 	CopyStatuses []CopyStatus
 	// MarkedIndexes are those of the current copies whose record says that they are missing or corrupt.
-	MarkedIndexes []int
-	// IsNotificationDue answers RequestsNotification: the group records a copy on the caller.
-	IsNotificationDue bool
-	// MayHoldUnservedCopy tells that the group may need a copy on the caller that no notification names. RequestsNotification is then ignored.
-	MayHoldUnservedCopy bool
-	// ListsNoCopy answers the ChecksUnservedCopies of a revoked caller: a majority confirms that no record names it, and the group needs no spare and was never rebuilt.
-	ListsNoCopy bool
+	MarkedIndexes       []int
+	IsNotificationDue   bool // Only for base_format.go.
+	MayHoldUnservedCopy bool // Only for base_format.go.
+	ListsNoCopy         bool // Only for base_format.go.
 	// ForeignIndexes are those of the copies that the group's committed log has not prepared, or whose commit it has lost.
 	ForeignIndexes []int
-	// OmitsCaller is the weaker form of ListsNoCopy: a majority confirms that no record or kept version names the revoked caller.
-	OmitsCaller bool
-	LastCommand HistoryPoint // Of the ledger that gave CopyStatuses.
-	// RecordCount answers ChecksUnservedCopies with the number of records that name the caller, which shows that a notification was incomplete.
-	RecordCount int
+	OmitsCaller    bool         // Only for base_format.go.
+	LastCommand    HistoryPoint // Of the ledger that gave CopyStatuses.
+	RecordCount    int          // Only for base_format.go.
 	// MarkRevision accompanies MarkedIndexes, and changes with each report of damage and each leader. Zero permits no withdrawal.
 	MarkRevision uint64
 }
 
-// GetPlacementHints asks the leader for PlacementHints.
-type GetPlacementHints struct {
-	// ReceivedTransfer, if not zero, is a transfer whose bytes the caller is receiving. If it has ended, the reply is CodeSuperseded.
-	ReceivedTransfer TransferID
-	// StoreSender and StoreLabels, unless empty, describe the stream of that store. The reply is CodeDenied unless its PrepareStore matches them.
+// CheckUnlabelledBytes asks whether the group may need a copy on the caller whose label the caller has not read.
+// The reply is UnlabelledBytesStatus, after a ReadIndex round.
+type CheckUnlabelledBytes struct {
+	// RequestsNotification asks for a CopyNotification of every copy that the group records on the caller.
+	RequestsNotification bool
+	// ChecksSpares makes MayHoldUnservedCopy also tell that the group would rescue a spare copy.
+	ChecksSpares bool
+}
+
+// UnlabelledBytesStatus is the reply to CheckUnlabelledBytes.
+type UnlabelledBytesStatus struct {
+	// MayHoldUnservedCopy tells that the group may need a copy on the caller that no notification names. The other fields are then zero.
+	MayHoldUnservedCopy bool
+	// IsNotificationDue answers RequestsNotification: the group records a copy on the caller.
+	IsNotificationDue bool
+	// RecordCount is the number of records that name the caller, which shows that a notification was incomplete.
+	RecordCount int
+	// OmitsCaller tells a revoked caller, which gets no notification, that no record or kept version names it.
+	OmitsCaller bool
+	// ListsNoCopy adds to OmitsCaller that the group needs no spare copy and was never rebuilt.
+	ListsNoCopy bool
+}
+
+// CheckTransfer asks the leader whether the caller may keep receiving a transfer.
+// The reply is CheckedTransfer, or CodeSuperseded if the transfer has ended.
+type CheckTransfer struct {
+	Transfer TransferID
+	// StoreSender and StoreLabels, unless empty, describe the stream of a store. The reply is CodeDenied unless its PrepareStore matches them.
 	StoreSender PeerID
 	StoreLabels []Label
+}
+
+// CheckedTransfer is the reply to CheckTransfer.
+type CheckedTransfer struct {
+	History HistoryID // Of the command that prepared the transfer.
+}
+
+// GetPlacementHints asks the leader for PlacementHints. Its fields are only for base_format.go.
+type GetPlacementHints struct {
+	ReceivedTransfer TransferID
+	StoreSender      PeerID
+	StoreLabels      []Label
 }
 
 // PlacementHints holds values that keep batches large and load even.
@@ -224,7 +251,7 @@ type PlacementHints struct {
 	CollectorRoom   int       // Number of objects that would fill the collector's batch.
 	FairByteCount   int64     // Estimated mean number of bytes per peer.
 	EligibleCount   int       // The peers over which the means are taken.
-	TransferHistory HistoryID // Of the command that prepared GetPlacementHints.ReceivedTransfer.
+	TransferHistory HistoryID // Only for base_format.go.
 }
 
 // GetGroupStatus returns GroupStatus after a ReadIndex round.

@@ -86,6 +86,12 @@ var custodyRegistrations = []registration{
 	register[Member](69, noRoles),
 	register[RecoverGroup](70, RoleAdministrator),
 	register[Route](71, noRoles),
+
+	register[CheckTransfer](72, RolePeer).admitRestricted(StandingRevoked).since(FormatVersioned),
+	register[CheckedTransfer](73, noRoles).since(FormatVersioned),
+	register[CheckUnlabelledBytes](74, RolePeer).admitRestricted(StandingRevoked).since(FormatVersioned),
+	register[UnlabelledBytesStatus](75, noRoles).since(FormatVersioned),
+	register[DeclareFork](76, noRoles).since(FormatVersioned),
 }
 
 var registrationsByKind, registrationsByType = indexRegistrations(

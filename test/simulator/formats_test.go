@@ -320,3 +320,19 @@ func TestGroupThatIsRebuiltWithoutASurvivorStartsAtTheTarget(t *testing.T) {
 		run.requireFinish()
 	})
 }
+
+// Such a group logs the evidence in the combined form that release c229af4 applies.
+func TestGroupOfTheBaseFormatRecordsAFork(t *testing.T) {
+	t.Parallel()
+	size := restoreShape
+	size.startsAtBaseFormat = true
+	runScript(t, size, func(c *cluster) {
+		backups, stored := c.storeAfterBackup()
+		c.clearLabelHistories()
+		c.restoreAfterPowerFailure(backups, 0)
+		c.replaceRestoredWitnesses(backups)
+		c.hostsByID[stored[0].GetHolder()].restartPeer()
+		c.RunFor(time.Minute)
+		c.assertCopiesExist(stored)
+	})
+}

@@ -18,6 +18,18 @@ var formatMutations = []mutation{
 		original: "= answer.Count, answer.SupportedFormat", replacement: "= answer.Count, facts.supportedFormat",
 	},
 	{
+		name: "outdated peer receives a handoff", file: "core/witness/upgrade.go", tests: "RefusesAHandoffToAnOutdatedPeer",
+		original: "if request.IsRescue ||", replacement: "if true ||",
+	},
+	{
+		name: "base group cannot log a fork", file: "core/witness/leader.go", tests: "BaseFormatRecordsAFork",
+		original: "command = protocol.ConvertCommandToBase(command)", replacement: "",
+	},
+	{
+		name: "logged fork of a base group is ignored", file: "core/ledger/commands.go", tests: "BaseFormatRecordsAFork",
+		original: "entry.Command.Message = protocol.ConvertCommandFromBase(entry.Command.Message)", replacement: "",
+	},
+	{
 		name: "commit of the raise is not written", file: "core/multiraft/replica.go", tests: "WritesTheCommitOfTheRaise",
 		original: "!= previousFormat {", replacement: "!= previousFormat && false {",
 	},

@@ -10,7 +10,7 @@ var ledgerMutations = []mutation{
 		original: "l.recovery.BeginRecovery(replaced,", replacement: "l.recovery.BeginRecovery(route.Position.GetGeneration()-1,",
 	},
 	{
-		name: "compaction ends a foreign verdict", file: "core/ledger/wipes.go", tests: "ForeignCopyOutlasts",
+		name: "compaction ends a foreign verdict", file: "core/ledger/commands.go", tests: "ForeignCopyOutlasts",
 		original: "l.timeline.AddDivergentTransfers(command.ForeignTransfers)", replacement: "",
 	},
 	{

@@ -9,10 +9,10 @@ import (
 	"custody/internal/protocol"
 )
 
-// delayReplies makes every answer of a group take longer than the router's base hedge delay, and counts the requests for placement hints.
+// delayReplies makes every answer of a group take longer than the router's base hedge delay, and counts the requests for placement hints and the checks of transfers.
 func (c *cluster) delayReplies(hintsRequestCount *int) {
 	c.Intercept = func(_, _ protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
-		if isGroupRequest[*protocol.GetPlacementHints](nil, nil, envelope.Body.Message) {
+		if isGroupRequest[*protocol.GetPlacementHints](nil, nil, envelope.Body.Message) || isGroupRequest[*protocol.CheckTransfer](nil, nil, envelope.Body.Message) {
 			*hintsRequestCount++
 		}
 		_, isResponse := envelope.Body.Message.(*protocol.GroupResponse)

@@ -26,11 +26,9 @@ func (c *cluster) measureStartQueries() *queryMeter {
 	meter := &queryMeter{receivedCounts: map[[2]uint64]int{}}
 	c.ObserveSend = func(from *simnet.Process, to protocol.PeerID, envelope protocol.Envelope, size int) {
 		c.oracle.checkSend(from, to, envelope, size)
-		if request, isRequest := envelope.Body.Message.(*protocol.GroupRequest); isRequest {
-			if query, isQuery := request.Body.Message.(*protocol.CheckCopies); isQuery && query.ChecksUnservedCopies {
-				meter.totalCount++
-				meter.receivedCounts[[2]uint64{uint64(to), uint64(c.GetNow() / time.Second)}]++
-			}
+		if isGroupRequest[*protocol.CheckUnlabelledBytes](nil, nil, envelope.Body.Message) {
+			meter.totalCount++
+			meter.receivedCounts[[2]uint64{uint64(to), uint64(c.GetNow() / time.Second)}]++
 		}
 	}
 	return meter

@@ -32,7 +32,7 @@ func (o *Orders) AuthorizeGroupRequest(caller protocol.Caller, body protocol.Mes
 		return protocol.NewError(protocol.CodeDenied, "role %s of %s does not permit a query of kept versions", caller.Role, caller.ID)
 	}
 	switch body := body.(type) {
-	case *protocol.CheckCopies:
+	case *protocol.CheckCopies, *protocol.CheckUnlabelledBytes:
 		return nil
 	case *protocol.PrepareHandoff:
 		return o.AuthorizeTransfer(caller, body.Receiver)

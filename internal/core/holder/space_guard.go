@@ -136,10 +136,13 @@ func (g *spaceGuard) queryPendingGroups(survey *groupSurvey) {
 // queryGroup passes true to done if the group needs none of the unlabelled bytes, or has named the copies that they may hold.
 func (g *spaceGuard) queryGroup(id protocol.GroupID, trustsGroupIndex bool, done func(isResolved bool, err error)) {
 	mayLackLabels := g.store.MayLackLabels()
-	query := &protocol.CheckCopies{
-		RequestsNotification: mayLackLabels && !g.notifiedGroups[id], ChecksUnservedCopies: mayLackLabels, ChecksSpares: g.store.HasZeroedLabels(),
+	query := &protocol.CheckUnlabelledBytes{RequestsNotification: mayLackLabels && !g.notifiedGroups[id], ChecksSpares: g.store.HasZeroedLabels()}
+	if !mayLackLabels && !query.ChecksSpares {
+		// The labels are complete, so any answer of the leader shows that the peer is connected.
+		callGroup(g.localPeer, id, &protocol.CheckCopies{}, queryTimeout, func(_ *protocol.CopyStatuses, err error) { done(err == nil, err) })
+		return
 	}
-	callGroup(g.localPeer, id, query, queryTimeout, func(reply *protocol.CopyStatuses, err error) {
+	callGroup(g.localPeer, id, query, queryTimeout, func(reply *protocol.UnlabelledBytesStatus, err error) {
 		// The disk had no label of such a group, so the peer does not wait while that group is stopped or recovering.
 		isExcluded := trustsGroupIndex && mayLackLabels && !g.store.MayLackGroupLabels(id)
 		switch {

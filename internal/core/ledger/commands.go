@@ -36,7 +36,14 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 	case *protocol.ReportDamage:
 		return l.recordDamage(entry.Caller.ID, command)
 	case *protocol.ConfirmWipes:
-		return l.confirmWipes(command)
+		l.wipes.removeWipes(command.Copies)
+		return &protocol.Done{}
+	case *protocol.DeclareFork:
+		l.timeline.AddDivergentTransfers(command.ForeignTransfers)
+		if command.AssumesFork {
+			l.recovery.AssumeFork()
+		}
+		return &protocol.Done{}
 	case *protocol.Describe:
 		l.records.DescribeObject(command)
 		return &protocol.Done{}
@@ -59,9 +66,9 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 // findConflictTest returns nil if command can change no result of GetRecord. A quorum read does not wait for such a command.
 func (l *Ledger) findConflictTest(command protocol.Message) statemachine.ConflictTest {
 	switch command := command.(type) {
-	case *protocol.PrepareHandoff, *protocol.PrepareStore, *protocol.Abort:
+	case *protocol.PrepareHandoff, *protocol.PrepareStore, *protocol.Abort, *protocol.ConfirmWipes:
 		return nil
-	case *protocol.ConfirmWipes:
+	case *protocol.DeclareFork:
 		if !command.AssumesFork {
 			return nil
 		}
@@ -88,7 +95,9 @@ func DecodeCommand(command []byte) (*protocol.LogEntry, error) {
 	if len(command) == 0 {
 		return entry, nil
 	}
-	return entry, protocol.Decode(command, entry)
+	err := protocol.Decode(command, entry)
+	entry.Command.Message = protocol.ConvertCommandFromBase(entry.Command.Message)
+	return entry, err
 }
 
 // ApplyCommand is Apply for an encoded entry.

@@ -171,8 +171,8 @@ func TestKnownIssueCancelledCopyOfAPartlyCommittedStoreBlocksItsName(t *testing.
 
 func TestAssumedForkConflictsWithAReadOfAKeptObject(t *testing.T) {
 	f := newFixture(t)
-	if id := getObjectID("a"); !f.findConflictTest(&protocol.ConfirmWipes{AssumesFork: true})(id) || f.findConflictTest(&protocol.ConfirmWipes{}) != nil {
-		t.Error("expected a ConfirmWipes to conflict with a read if and only if it has AssumesFork")
+	if id := getObjectID("a"); !f.findConflictTest(&protocol.DeclareFork{AssumesFork: true})(id) || f.findConflictTest(&protocol.DeclareFork{}) != nil {
+		t.Error("expected a DeclareFork to conflict with a read if and only if it has AssumesFork")
 	}
 }
 

@@ -45,7 +45,7 @@ func TestLedgerLacksOnlyTheCommandsOfAnotherHistory(t *testing.T) {
 func TestStoredLogHistoryMatchesItsReplay(t *testing.T) {
 	replayed := New(protocol.Route{Position: 1})
 	applyProposal(replayed, 0xfedc_ba98_7654_3210)
-	command := &protocol.ConfirmWipes{ForeignTransfers: []protocol.HeldTransfer{{Holder: 5, Transfer: 2}}}
+	command := &protocol.DeclareFork{ForeignTransfers: []protocol.HeldTransfer{{Holder: 5, Transfer: 2}}}
 	replayed.Apply(4, &protocol.LogEntry{Proposal: 7 << 32, Command: protocol.Operation{Message: command}})
 	encoded, err := os.ReadFile("testdata/v2/history_snapshot")
 	testassert.RequireNoError(t, err)

@@ -157,8 +157,8 @@ func (l *Ledger) checkToken(token protocol.WriteToken) *protocol.Error {
 
 // CheckStream returns an error unless the stream that receiver describes in query is that of a prepared transfer.
 // The ledger must have applied that transfer's position, or every entry that was committed before the query.
-func (l *Ledger) CheckStream(receiver protocol.PeerID, query *protocol.GetPlacementHints) *protocol.Error {
-	id := query.ReceivedTransfer
+func (l *Ledger) CheckStream(receiver protocol.PeerID, query *protocol.CheckTransfer) *protocol.Error {
+	id := query.Transfer
 	if protocol.Position(id) > l.applied {
 		return protocol.NewError(protocol.CodeDenied, "the leader of group %d has applied position %d, expected at least that of transfer %d", l.route.Group, l.applied, id)
 	}

@@ -47,15 +47,6 @@ func (l *Ledger) releaseCopy(target *records.Object) {
 	l.wipes.addWipe(protocol.UnconfirmedWipe{Holder: l.records.GetHolder(target), Copy: target.Label.GetRef()}, DroppedWipe{l.applied, l.entryTime})
 }
 
-func (l *Ledger) confirmWipes(command *protocol.ConfirmWipes) protocol.Message {
-	l.wipes.removeWipes(command.Copies)
-	l.timeline.AddDivergentTransfers(command.ForeignTransfers)
-	if command.AssumesFork {
-		l.recovery.AssumeFork()
-	}
-	return &protocol.Done{}
-}
-
 // GetUnconfirmedWipes returns a slice that is valid until the next Apply.
 func (l *Ledger) GetUnconfirmedWipes() []protocol.UnconfirmedWipe { return l.wipes.unconfirmed }
 

@@ -45,6 +45,11 @@ var (
 		&protocol.RecordProgress{Generation: 1, AwaitedPeers: []protocol.PeerID{5}, OpensGroup: true, ConfirmsAbsence: true, AcceptedLossCount: 3},
 		&protocol.DiscardVersions{Versions: []protocol.CopyRef{keptLabels[1].GetRef()}},
 	}}
+	// The first command is the form that a group of the base format logs for the last one.
+	forkFixture = fixture{"testdata/v1/fork_record", "testdata/v1/fork_ledger", []protocol.Command{
+		&protocol.ConfirmWipes{AssumesFork: true}, &protocol.RaiseFormat{Version: protocol.FormatVersioned},
+		&protocol.DeclareFork{ForeignTransfers: []protocol.HeldTransfer{{Holder: 5, Transfer: 2}}},
+	}}
 	disputeFixture = fixture{"testdata/v1/dispute_record", "testdata/v1/dispute_ledger", []protocol.Command{
 		&protocol.RaiseFormat{Version: protocol.FormatVersioned}, &protocol.AddDisputes{Holder: 1, Objects: []protocol.ObjectID{{1}}},
 		&protocol.AddDisputes{Holder: 2, Objects: []protocol.ObjectID{{2}}}, &protocol.EndDisputes{Holder: 1},
@@ -171,6 +176,8 @@ func TestRecordOfDisputesReplaysToItsSnapshot(t *testing.T) {
 	}
 }
 
+func TestRecordOfForkReplaysToItsSnapshot(t *testing.T) { forkFixture.replayRecord(t) }
+
 func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 	expected := openFixture.replayRecord(t)
 	status := expected.GetStatus(&protocol.GetGroupStatus{}, 0, 0)
@@ -182,7 +189,7 @@ func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 
 func TestFixtureHasEveryCommand(t *testing.T) {
 	isCovered := map[string]bool{}
-	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands, raiseFixture.commands, disputeFixture.commands) {
+	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands, raiseFixture.commands, forkFixture.commands, disputeFixture.commands) {
 		isCovered[protocol.GetMessageName(command)] = true
 	}
 	for _, message := range protocol.CreateEmptyMessages() {

@@ -50,13 +50,14 @@ func isLatencyMeasured(request protocol.Message) bool {
 func Call[Reply protocol.Message](
 	r *Reactor, peer protocol.PeerID, request protocol.Message, timeout time.Duration, callback func(Reply, error),
 ) {
+	request, handleReply := r.convertRequest(peer, request, func(message protocol.Message, err error) { callback(protocol.CastReply[Reply](message, err)) })
 	r.lastCallID++
 	id := r.lastCallID
 	r.calls[id] = &pendingCall{
 		peer:       peer,
 		startedAt:  r.GetNow(),
 		isMeasured: isLatencyMeasured(request),
-		callback:   func(message protocol.Message, err error) { callback(protocol.CastReply[Reply](message, err)) },
+		callback:   handleReply,
 		timer:      r.RunAfter(timeout, func() { r.expireCall(id, timeout) }),
 	}
 	r.sendEnvelope(peer, protocol.Envelope{Call: id, Body: protocol.Payload{Message: request}})
@@ -142,6 +143,10 @@ func (r *Reactor) Deliver(caller protocol.Caller, envelope protocol.Envelope, se
 		return
 	}
 	request := Request{Caller: caller, call: envelope.Call, send: sendReply}
+	message, convertReply := protocol.ConvertRequestFromBase(message)
+	if convertReply != nil {
+		request = request.MapReply(convertReply)
+	}
 	if denial := protocol.Authorize(caller, message); denial != nil {
 		request.Reply(denial)
 	} else if handler := r.handlers[reflect.TypeOf(message)]; handler != nil {

@@ -8,6 +8,15 @@ func (r *Reactor) SetPeerFormats(getPeerFormat func(protocol.PeerID) protocol.Fo
 	r.getPeerFormat = getPeerFormat
 }
 
+// convertRequest returns the form of request that peer knows, and a callback that converts its reply before it runs callback.
+func (r *Reactor) convertRequest(peer protocol.PeerID, request protocol.Message, callback func(protocol.Message, error)) (protocol.Message, func(protocol.Message, error)) {
+	converted, convertReply := protocol.ConvertRequestToBase(request)
+	if convertReply == nil || r.getPeerFormat != nil && r.getPeerFormat(peer) > protocol.FormatBase {
+		return request, callback
+	}
+	return converted, func(reply protocol.Message, err error) { callback(convertReply(reply), err) }
+}
+
 func (r *Reactor) checkPeerFormat(peer protocol.PeerID, request protocol.Message) *protocol.Error {
 	if r.getPeerFormat == nil || protocol.GetRequiredFormat(request) == protocol.FormatBase {
 		return nil

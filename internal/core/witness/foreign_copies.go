@@ -89,7 +89,7 @@ func (c *copyChecker) recordRollback(holder protocol.PeerID, evidence rollbackEv
 		c.leader.DisqualifyGroup(holder)
 	}
 	if (isPeer || isRevoked) && (len(evidence.unrecordedTransfers) > 0 || evidence.assumesFork) {
-		c.proposeOwnCommand(&protocol.ConfirmWipes{ForeignTransfers: slices.Compact(evidence.unrecordedTransfers), AssumesFork: evidence.assumesFork})
+		c.proposeOwnCommand(&protocol.DeclareFork{ForeignTransfers: slices.Compact(evidence.unrecordedTransfers), AssumesFork: evidence.assumesFork})
 	}
 	if isPeer && !isRevoked && len(evidence.undisputedObjects) > 0 {
 		c.proposeOwnCommand(&protocol.AddDisputes{Holder: holder, Objects: evidence.undisputedObjects})

@@ -46,6 +46,9 @@ func (l *Leader) ProposeCommand(caller protocol.Caller, command protocol.Command
 		reply(protocol.NewError(protocol.CodeNoMajority, "witness %s is no longer the leader", l.reactor.Self))
 		return
 	}
+	if l.GetLedger().GetFormat() == protocol.FormatBase {
+		command = protocol.ConvertCommandToBase(command)
+	}
 	if err := protocol.CheckFormat(command, l.GetLedger().GetFormat()); err != nil {
 		reply(err)
 		return

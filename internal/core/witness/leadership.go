@@ -111,13 +111,13 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 	case protocol.Command:
 		l.executeCommand(caller, request, timeout, reply)
 	case *protocol.CheckCopies:
-		if request.ChecksUnservedCopies || request.ChecksSpares || request.RequestsNotification {
-			l.checkUnlabelledBytes(caller.ID, request, reply)
-		} else {
-			l.checker.checkCopies(caller.ID, request, reply)
-		}
+		l.checker.checkCopies(caller.ID, request, reply)
+	case *protocol.CheckUnlabelledBytes:
+		l.checkUnlabelledBytes(caller.ID, request, reply)
+	case *protocol.CheckTransfer:
+		l.checkTransfer(caller.ID, request, reply)
 	case *protocol.GetPlacementHints:
-		l.checkStream(caller.ID, request, reply)
+		reply(l.placer.getHints())
 	case *protocol.GetEvents:
 		reply(l.events.getEvents(request.After))
 	default:

@@ -69,7 +69,7 @@ func (p *placer) prepareStore(caller protocol.Caller, request *protocol.PrepareS
 		}
 		placed := *request
 		placed.Receiver, placed.Token = receiver, p.leader.GetLedger().RenewToken(request.Token)
-		placed.Items = p.leader.GetLedger().RefuseUndecidedItems(request.Items)
+		placed.Items = p.leader.GetLedger().GetRecovery().RefuseUndecidedItems(request.Items)
 		p.leader.ProposeCommand(caller, &placed, min(p.getPrepareLimit(), p.leader.GetLedger().GetFreeStoreCount(placed.Token)), reply)
 	})
 }
@@ -163,14 +163,13 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 	return search
 }
 
-// checkStream replies with the placement hints, unless query describes a stream that the group has not prepared or has ended.
-func (l *leadership) checkStream(receiver protocol.PeerID, query *protocol.GetPlacementHints, reply replyFunc) {
+// checkTransfer refuses a stream that the group has not prepared, or whose transfer has ended.
+func (l *leadership) checkTransfer(receiver protocol.PeerID, query *protocol.CheckTransfer, reply replyFunc) {
 	evaluate := func() protocol.Message {
-		hints := l.placer.getHints()
-		hints.TransferHistory = l.leader.GetLedger().GetHistoryID(protocol.Position(query.ReceivedTransfer))
-		return selectReply(hints, cmp.Or(l.supervisor.recordTransferReport(query.ReceivedTransfer), l.leader.GetLedger().CheckStream(receiver, query)))
+		checked := &protocol.CheckedTransfer{History: l.leader.GetLedger().GetTimeline().GetHistoryID(protocol.Position(query.Transfer))}
+		return selectReply(checked, cmp.Or(l.supervisor.recordTransferReport(query.Transfer), l.leader.GetLedger().CheckStream(receiver, query)))
 	}
-	if protocol.Position(query.ReceivedTransfer) > l.leader.GetLedger().GetApplied() {
+	if protocol.Position(query.Transfer) > l.leader.GetLedger().GetApplied() {
 		l.reader.answerConfirmed(reply, evaluate) // A new or deposed leader may lack a prepared transfer.
 	} else {
 		reply(evaluate())
