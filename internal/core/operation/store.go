@@ -238,7 +238,7 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 			s.handleStreamFailure(prepared.Receiver, cmp.Or(stallErr, err), progressDuration)
 			return
 		}
-		s.client.router.AcceptTransfer(s.group, prepared.Transfer, outcome.IsIsolated, s.client.reactor.GetNow()-startedAt, func(err error) {
+		s.client.router.AcceptTransfer(s.group, prepared.Transfer, outcome.IsIsolated, func(err error) {
 			if err == nil {
 				if len(s.laterWrites) > 0 || !s.hasCompletedStream {
 					s.retrier.deadline += s.client.reactor.GetNow() - startedAt

@@ -141,7 +141,7 @@ func TestIsolatedOutcomeWaitsForAComparison(t *testing.T) {
 		f, isAccepted := newClientFixture(), false
 		f.viewer.ProfileContacts = []Contact{{ID: 7, Address: "contact:7100"}}
 		f.now += time.Second
-		f.AcceptTransfer(0, 5, isIsolated, time.Second, func(error) { isAccepted = true })
+		f.AcceptTransfer(0, 5, isIsolated, func(error) { isAccepted = true })
 		if isAccepted == isIsolated {
 			t.Errorf("with isIsolated %t, isAccepted is %t before a comparison", isIsolated, isAccepted)
 		}
