@@ -8,9 +8,9 @@ One of them proposed a log entry while it computed an answer that might be disca
 
 ## The function
 
-`retention.DecideCopyAction` takes a status and 17 booleans, and returns an action and a reason. The leader and the holder each call it with the facts that they know, because
+`retention.DecideCopyAction` takes a status and 18 booleans, and returns an action and a reason. The leader and the holder each call it with the facts that they know, because
 neither knows the other's. A fact that is false is no objection, so a copy is wiped only if both calls say so. The leader's side effects depend only on the reason.
-The test enumerates the fields by reflection: 1,179,648 combinations take 0.1 s, and a new fact is covered without a change.
+The test enumerates the fields by reflection: 2,359,296 combinations take 0.2 s, and a new fact is covered without a change.
 
 Moving the ledger's own status into the function was rejected. It depends on maps of versions, and `Apply` needs the same predicates to admit a rescue.
 
@@ -42,6 +42,8 @@ A restored ledger cannot tell a handoff that never committed from one whose comm
 | After 10 s, admit the rescue for any receiver | Chosen. The leader names the copies in `PrepareHandoff.AbortedIndexes`, so a peer cannot admit itself. |
 
 The price is the old test's claim that one copy remains while the sender is off. No rule can keep that and the document. The second copy is now on the absent sender, as after any handoff whose sender stops before its wipe.
+The first version also waited for proof after a failed write of the keys. That receiver then tried to rescue a copy that it never had, and could not become safe. The seeds of `-short` missed that, and seed 384 of `TestSeeds` found it.
+Such a receiver has sent no commit, so its check now says so, and the copy is obsolete at once.
 A group below format version 1 only keeps the copy, because a witness of `c229af4` would refuse the rescue and diverge.
 
 ## A store has no other copy

@@ -740,8 +740,8 @@ func (z Caller) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
 		o, err = z.Copies[za0001].MarshalMsg(o)
@@ -775,6 +775,10 @@ func (z *CheckCopies) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.ConfirmsCurrent)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FailedIndexes)))
+	for za0007 := range z.FailedIndexes {
+		o = msgp.AppendInt(o, z.FailedIndexes[za0007])
+	}
 	return
 }
 
@@ -936,6 +940,27 @@ func (z *CheckCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FailedIndexes")
+			return
+		}
+		if cap(z.FailedIndexes) >= int(zb0008) {
+			z.FailedIndexes = (z.FailedIndexes)[:zb0008]
+		} else {
+			z.FailedIndexes = make([]int, zb0008)
+		}
+		for za0007 := range z.FailedIndexes {
+			z.FailedIndexes[za0007], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FailedIndexes", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -958,7 +983,7 @@ func (z *CheckCopies) Msgsize() (s int) {
 	for za0006 := range z.Origins {
 		s += z.Origins[za0006].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.FailedIndexes) * (msgp.IntSize))
 	return
 }
 

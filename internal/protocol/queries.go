@@ -128,6 +128,8 @@ type CheckCopies struct {
 	Origins          []TransferOrigin // At most one for each transfer of Copies.
 	// ConfirmsCurrent makes CopyStatusCurrent need a majority, because that answer ends the holder's checks until its next sweep.
 	ConfirmsCurrent bool
+	// FailedIndexes are those of the copies whose keys the holder has failed to write, and for which it has therefore sent no Commit. Sorted.
+	FailedIndexes []int
 }
 
 // TransferOrigin names a command that the group must have applied to judge the copies of Transfer:

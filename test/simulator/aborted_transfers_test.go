@@ -171,6 +171,20 @@ func TestReceiverOfAnAbortedHandoffBecomesSafeBesideAnAbsentSender(t *testing.T)
 	})
 }
 
+func TestReceiverThatFailedToWriteItsKeysBecomesSafeBesideAnAbsentSender(t *testing.T) {
+	t.Parallel()
+	runScript(t, threeVoterShape, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		receiver := c.waitForStep(stepKeysWriting)
+		c.getHolder(c.objects[0]).cutPower()
+		receiver.disk.isReadOnly = true
+		c.RunFor(time.Second)
+		receiver.disk.isReadOnly = false
+		receiver.setState(protocol.PeerDanger)
+		c.waitForCondition(time.Minute, "the receiver is empty", receiver.node.IsEmpty)
+	})
+}
+
 func TestPeerCannotAdmitItsOwnRescue(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, threeVoterShape, func(c *cluster) {

@@ -11,7 +11,7 @@ var witnessMutations = []mutation{
 	},
 	{
 		name: "copy of an aborted handoff is wiped without proof", file: "core/retention/retention.go", tests: "RestoreDuringAHandoff",
-		original: "facts.FollowsListedCopy || facts.IsListedDiskFaulty", replacement: "facts.IsListedDiskFaulty",
+		original: "facts.FollowsListedCopy &&", replacement: "false &&",
 	},
 	{
 		name: "copy of an aborted handoff waits for its sender", file: "core/witness/spares.go", tests: "BecomesSafeBesideAnAbsentSender",
@@ -64,5 +64,9 @@ var witnessMutations = []mutation{
 	{
 		name: "dispute refuses a recorded object", file: "core/ledger/queries.go", tests: "InventedDispute",
 		original: "return current == nil && l.disputes", replacement: "return l.disputes",
+	},
+	{
+		name: "copy without a key waits for proof of another", file: "core/retention/retention.go", tests: "FailedToWriteItsKeys",
+		original: " && !facts.HasFailedWrite", replacement: "",
 	},
 }

@@ -146,6 +146,9 @@ func (r *Reconciler) newCheck(g *group, copies []*heldCopy) *protocol.CheckCopie
 		if held.wasCurrent && (held.status == protocol.CopyStatusUnknown || held.phase != phaseSending) {
 			query.CommittedIndexes = append(query.CommittedIndexes, index)
 		}
+		if held.batch.arrival.hasFailedWrite {
+			query.FailedIndexes = append(query.FailedIndexes, index)
+		}
 	}
 	return query
 }

@@ -77,6 +77,7 @@ type CopyFacts struct {
 	// FollowsListedCopy means that the listed copy has an earlier transfer. The ledger has then aborted the handoff that created
 	// this copy. A restored ledger can abort a handoff that had committed, and whose sender has wiped the listed copy.
 	FollowsListedCopy     bool
+	HasFailedWrite        bool // The receiver has failed to write the copy's key. It has sent no Commit, so no ledger has lost one.
 	IsListedHolderRevoked bool
 	IsListedDiskFaulty    bool // The holder of the listed copy has announced a fault of its disk.
 	IsListedCopyVerified  bool // That holder has just read the listed copy from its device.
@@ -112,7 +113,7 @@ func DecideCopyAction(facts CopyFacts) (CopyAction, Reason) {
 
 // decideObsoleteCopy returns the first objection to a wipe. The objections that no verification can remove come first.
 func decideObsoleteCopy(facts CopyFacts) (CopyAction, Reason) {
-	needsVerification := facts.FollowsListedCopy || facts.IsListedDiskFaulty
+	mayHaveCommitted := facts.FollowsListedCopy && !facts.HasFailedWrite
 	switch {
 	case facts.AwaitsLedger:
 		return ActionWait, ReasonAwaitedLedger
@@ -127,11 +128,11 @@ func decideObsoleteCopy(facts CopyFacts) (CopyAction, Reason) {
 	case facts.IsUnconfirmed:
 		// A stale ledger may lack the damage that makes this copy the last intact one.
 		return ActionWait, ReasonUnconfirmed
-	case !needsVerification:
+	case !mayHaveCommitted && !facts.IsListedDiskFaulty:
 		return ActionWipe, ReasonStatus
 	case facts.IsListedCopyVerified:
 		return ActionWipe, ReasonVerified
-	case facts.FollowsListedCopy && facts.IsVerificationOverdue:
+	case mayHaveCommitted && facts.IsVerificationOverdue:
 		// The rescue creates a successor, so an absent sender keeps no receiver from becoming empty.
 		return ActionRescue, ReasonUnverified
 	default:
