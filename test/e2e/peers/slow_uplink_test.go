@@ -10,7 +10,7 @@ import (
 
 func TestSlowWitnessIsReportedUntilAFasterPeerTakesItsSeat(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1, WitnessCount: 5, PausesRotation: true})
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1, WitnessCount: 5})
 	documents := harness.StoreGeneratedDocuments(cluster, 10)
 	slow := cluster.GetWitnesses(0)[0]
 	harness.RestartWithArguments(cluster, slow, "--max-upload", "200kbit/s")
