@@ -56,7 +56,9 @@ type oracle struct {
 
 // groupState is the newest state that any replica of a group has applied.
 type groupState struct {
-	pendingIDs []protocol.TransferID // Of the previous state while advanceGroup observes the records.
+	// pendingIDs and handoffCount are those of the previous state while advanceGroup observes the records.
+	pendingIDs   []protocol.TransferID
+	handoffCount uint64 // Only in a rebuilt group.
 
 	// ledger belongs to the replica that applied position first. It cannot advance without the oracle seeing it.
 	ledger           *ledger.Ledger
@@ -161,6 +163,7 @@ func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger
 	o.observeDeletes()
 	if state.position.GetGeneration() > 0 {
 		o.checkRecoveredGroup(state)
+		state.handoffCount = getHandoffCount(applied)
 	}
 	state.pendingIDs = state.pendingIDs[:0]
 	for pending := range applied.IterateTransfers() {

@@ -3,6 +3,7 @@ package simulator
 import (
 	"slices"
 
+	"custody/internal/core/ledger"
 	"custody/internal/protocol"
 )
 
@@ -23,11 +24,21 @@ func (o *oracle) hasAbortedCopy(peer protocol.PeerID, object *objectState) bool 
 	})
 }
 
+func getHandoffCount(applied *ledger.Ledger) uint64 {
+	return applied.GetStatus(&protocol.GetGroupStatus{}, 0, 0).HandoffCount
+}
+
 // observeAdoption takes a label that has just become the record. A Commit would have closed its transfer in the same entry.
+// An adoption also closes a handoff of the record that it replaces, but does not count it.
 func (o *oracle) observeAdoption(label protocol.Label) {
 	state, key := o.getGroupState(label.Object), getCopyKey(label.GetRef())
-	isCommitted := slices.Contains(state.pendingIDs, label.Transfer) && !state.ledger.IsPending(label.Transfer)
-	if o.unverifiedOffers[key] && !isCommitted {
+	if !o.unverifiedOffers[key] {
+		return
+	}
+	prepared := state.prepared[label.Transfer]
+	isClosed := slices.Contains(state.pendingIDs, label.Transfer) && !state.ledger.IsPending(label.Transfer)
+	movesRecord := len(prepared.Items) == 0 && !slices.Contains(prepared.KeptLabels, label)
+	if !isClosed || movesRecord && getHandoffCount(state.ledger) == state.handoffCount {
 		o.unverifiedAdoptions[key] = true
 	}
 }
