@@ -115,7 +115,7 @@ var routingMutations = []mutation{
 	},
 	{
 		name: "comparison that spans a suspension counts as recent", file: "core/routing/viewer.go", tests: "ClientFindsTheCurrent",
-		original: "v.comparedAt-v.viewStartedAt+", replacement: "",
+		original: "v.comparedAt.Monotonic-v.viewStartedAt+", replacement: "",
 	},
 	{
 		name: "newer route is fetched from any peer", file: "core/routing/viewer.go", tests: "ClientFindsTheCurrent",

@@ -10,11 +10,14 @@ import (
 )
 
 const (
-	viewTimeout         = 30 * time.Second
+	// viewTimeout is long, because the hedges make a poll quick, and a late view still counts.
+	viewTimeout = 30 * time.Second
+	// confirmationTimeout covers the check that a confirmation waits for, whose calls may take 10 s.
 	confirmationTimeout = 15 * time.Second
 	// pollHedgeDelay is the wait before a poll doubles the number of peers that it is asking.
 	pollHedgeDelay = 250 * time.Millisecond
-	// pollGracePeriod is how long an exhaustive poll waits for the views that it requires.
+	// pollGracePeriod is how long an exhaustive poll waits for the views that it requires. It covers a distant peer's handshake.
+	// Slow replies extend it up to maxPollGracePeriod, which leaves an operation time before its own timeout.
 	pollGracePeriod    = 1500 * time.Millisecond
 	maxPollGracePeriod = 5 * time.Second
 	// pollRepeatInterval is the wait before a poll asks the silent peers again, because a partition may have dropped its requests.
@@ -176,7 +179,8 @@ func (p *viewPoll) handleReply(view peerView, err error) {
 	if view.IsConnected || len(p.views) <= 2*comparedPeerCount {
 		p.unconfirmed = append(p.unconfirmed, view.contact)
 	}
-	if p.advancePoll(); p.done != nil && (p.isExhaustive || len(p.untried) == 0 || len(p.views) == 0) {
+	p.advancePoll()
+	if p.done != nil && (p.isExhaustive || len(p.untried) == 0 || len(p.views) == 0) {
 		p.askCandidates(2)
 	}
 }
@@ -199,7 +203,7 @@ func (p *viewPoll) advancePoll() {
 // requestConfirmation also uses a reply that arrives after the poll has ended, so that a slow sample does not isolate the client.
 func (p *viewPoll) requestConfirmation(contact Contact) {
 	v := p.viewer
-	askedAt, askedAtWallTime := v.reactor.GetNow(), v.reactor.Clock.GetWallTime()
+	askedAt := reactor.NewStamp(v.reactor)
 	p.confirmingCount++
 	v.confirmingCount++
 	reactor.CallInBackground(v.reactor, contact.ID, &protocol.GetView{ConfirmsLease: true, OmitsContacts: p.isExhaustive}, confirmationTimeout, func(view *protocol.View, err error) {
@@ -210,7 +214,7 @@ func (p *viewPoll) requestConfirmation(contact Contact) {
 		}
 		if err == nil && view.IsConnected && !v.isRetired(contact.ID) {
 			p.connected = append(p.connected, contact.ID)
-			v.connectedAt, v.connectedAtWallTime = max(v.connectedAt, askedAt), max(v.connectedAtWallTime, askedAtWallTime)
+			v.connectedAt = reactor.Stamp{Monotonic: max(v.connectedAt.Monotonic, askedAt.Monotonic), Wall: max(v.connectedAt.Wall, askedAt.Wall)}
 		}
 		if p.done != nil {
 			p.advancePoll()

@@ -14,17 +14,20 @@ import (
 
 const (
 	// A comparison asks comparedPeerCount peers at first, and needs the views of requiredViewCount connected ones.
+	// Two of the first may therefore be absent or slow without delaying it.
 	comparedPeerCount = 5
 	requiredViewCount = 3
 	// proxyCount contacts get a Locate without a route, so that one of them is probably alive and connected to the group.
 	proxyCount = 3
 
-	comparisonInterval = 10 * time.Second
+	// comparisonInterval lets a slow comparison end before the previous view expires.
+	comparisonInterval = timing.MaxViewAge / 2
 	// minComparisonInterval limits the rate of the comparisons that failures cause.
 	minComparisonInterval = time.Second
-	tableOffsetLifetime   = 2 * time.Minute
+	// tableOffsetLifetime is how long comparisons reuse the same peers of the table, whose connections are then open.
+	tableOffsetLifetime = 2 * time.Minute
 
-	// MaxContactCount is the number of learned contacts that a client keeps, beside those of its profile.
+	// MaxContactCount is the number of learned contacts that a client keeps, beside those of its profile. A seized cache shows no more addresses.
 	MaxContactCount = 24
 )
 
@@ -46,7 +49,11 @@ type ClientConfig struct {
 	SaveContacts func(learned []protocol.PeerRecord)
 }
 
-// viewer keeps a client's table current.
+// viewer keeps a client's table current. The Router relies on these invariants:
+//
+//  1. No answer is accepted unless a comparison has succeeded within timing.MaxViewAge.
+//  2. An isolated answer needs a comparison that began after its request, and that covered its group.
+//  3. The known generation and route position of a group never decrease.
 //
 // Revoked peers that are cut off from the others can run a superseded generation of a group, and nothing in its answers
 // shows that. Every peer that is not revoked knows the newer generation before that one answers. The viewer therefore
@@ -71,14 +78,14 @@ type viewer struct {
 	timer                       *reactor.Timer
 	comparison                  *viewPoll // The running or last one.
 	isComparing, isDue, hasView bool
-	finishedAt, comparedAt      reactor.Instant
-	// startedAt is the start of the running or last comparison, and viewStartedAt that of the last successful one.
-	startedAt, viewStartedAt              reactor.Instant
-	startedAtWallTime, comparedAtWallTime protocol.Timestamp
+	startedAt                   reactor.Stamp   // Of the running or last comparison.
+	finishedAt                  reactor.Instant // Of the last comparison.
+	// viewStartedAt and comparedAt are the start and the end of the last successful comparison.
+	viewStartedAt reactor.Instant
+	comparedAt    reactor.Stamp
 	// connectedAt is the time of the last request for a confirmation that a peer answered as connected.
-	connectedAt         reactor.Instant
-	connectedAtWallTime protocol.Timestamp
-	confirmingCount     int // Of all polls. Each confirmation costs a check, so comparedPeerCount bounds it.
+	connectedAt     reactor.Stamp
+	confirmingCount int // Of all polls. Each confirmation costs a check, so comparedPeerCount bounds it.
 	// waiters wait for a comparison that has not started, and runningWaiters for the running one.
 	waiters, runningWaiters []func(error)
 
@@ -102,7 +109,7 @@ type routeWaiter struct {
 func NewClient(r *reactor.Reactor, table *directory.Table, config ClientConfig) *Router {
 	router := New(r, table)
 	router.viewer = &viewer{
-		ClientConfig: config, reactor: r, table: table, connectedAt: r.GetNow() - timing.MaxViewAge,
+		ClientConfig: config, reactor: r, table: table, connectedAt: reactor.Stamp{Monotonic: r.GetNow() - timing.MaxViewAge},
 		generations: map[protocol.GroupID]protocol.Generation{}, retired: map[protocol.PeerID]bool{}, dialCounts: map[protocol.PeerID]int{},
 		usedGroups: map[protocol.GroupID]*usedGroup{},
 	}
@@ -124,7 +131,8 @@ func (v *viewer) compareNow(done func(error)) {
 func (r *Router) RefreshSoon(done func(error)) { r.viewer.compareSoon(done) }
 
 func (v *viewer) compareSoon(done func(error)) {
-	if v.isDue = true; done != nil {
+	v.isDue = true
+	if done != nil {
 		v.waiters = append(v.waiters, done)
 	}
 	if !v.isComparing {
@@ -153,7 +161,7 @@ func (v *viewer) getRequiredStart(group protocol.GroupID, isIsolated bool, reque
 	if isIsolated {
 		requestedAt = max(requestedAt, v.recordUse(group).addedAt+time.Nanosecond)
 	}
-	if isIsolated || v.getAge(v.connectedAt, v.connectedAtWallTime) >= timing.MaxViewAge {
+	if isIsolated || v.connectedAt.GetAge(v.reactor) >= timing.MaxViewAge {
 		return requestedAt
 	}
 	return requestedAt - timing.MaxViewAge
@@ -161,26 +169,21 @@ func (v *viewer) getRequiredStart(group protocol.GroupID, isIsolated bool, reque
 
 // getComparisonStart returns startedAt, corrected for a long suspension during which the monotonic clock stopped.
 func (v *viewer) getComparisonStart() reactor.Instant {
-	if age := v.reactor.Clock.GetWallTime().Sub(v.startedAtWallTime); age > timing.MaxViewAge {
-		return min(v.startedAt, v.reactor.GetNow()-age)
+	if age := v.reactor.Clock.GetWallTime().Sub(v.startedAt.Wall); age > timing.MaxViewAge {
+		return min(v.startedAt.Monotonic, v.reactor.GetNow()-age)
 	}
-	return v.startedAt
-}
-
-// getAge also reads the wall clock, because the monotonic one may stop while the machine is suspended.
-func (v *viewer) getAge(instant reactor.Instant, wallTime protocol.Timestamp) time.Duration {
-	return max(v.reactor.GetNow()-instant, v.reactor.Clock.GetWallTime().Sub(wallTime))
+	return v.startedAt.Monotonic
 }
 
 func (v *viewer) isViewFresh(requiredStart reactor.Instant) bool {
-	return v.hasView && v.getAge(v.comparedAt, v.comparedAtWallTime) < timing.MaxViewAge && v.viewStartedAt >= requiredStart
+	return v.hasView && v.comparedAt.GetAge(v.reactor) < timing.MaxViewAge && v.viewStartedAt >= requiredStart
 }
 
 // hasMissedComparisons reports whether a suspension or an outage has followed the start of the last successful comparison.
 // The peers that answered that one may since have been restored, and have ended the lease in which they answer as isolated.
 // Only other peers would know the newer routes, so the next comparison asks every candidate.
 func (v *viewer) hasMissedComparisons() bool {
-	return v.hasView && v.comparedAt-v.viewStartedAt+v.getAge(v.comparedAt, v.comparedAtWallTime) >= timing.MaxViewAge
+	return v.hasView && v.comparedAt.Monotonic-v.viewStartedAt+v.comparedAt.GetAge(v.reactor) >= timing.MaxViewAge
 }
 
 func (v *viewer) hasWaiters() bool { return len(v.runningWaiters)+len(v.waiters) > 0 }
@@ -199,7 +202,7 @@ func (v *viewer) awaitFreshView(requiredStart reactor.Instant, done func(error))
 
 func (v *viewer) compareViews() {
 	v.timer.Stop()
-	v.startedAt, v.startedAtWallTime = v.reactor.GetNow(), v.reactor.Clock.GetWallTime()
+	v.startedAt = reactor.NewStamp(v.reactor)
 	v.isComparing, v.isDue, v.runningWaiters, v.waiters = true, false, v.waiters, nil
 	poll := &viewPoll{viewer: v, request: &protocol.GetView{}, requiredCount: requiredViewCount, untried: v.listCandidates()}
 	if v.hasMissedComparisons() {
@@ -238,12 +241,11 @@ func (v *viewer) finishComparison(err error) {
 	waiters := v.runningWaiters
 	v.isComparing, v.runningWaiters, v.finishedAt = false, nil, v.reactor.GetNow()
 	if err == nil {
-		v.hasView, v.comparedAt, v.comparedAtWallTime = true, v.finishedAt, v.reactor.Clock.GetWallTime()
-		v.viewStartedAt = v.getComparisonStart()
+		v.hasView, v.viewStartedAt, v.comparedAt = true, v.getComparisonStart(), reactor.Stamp{Monotonic: v.finishedAt, Wall: v.reactor.Clock.GetWallTime()}
 		v.SaveContacts(v.LearnedContacts)
 		v.refreshRoutes()
 	}
-	v.timer.Reset(max(minComparisonInterval, v.startedAt+v.reactor.AddJitter(comparisonInterval)-v.finishedAt))
+	v.timer.Reset(max(minComparisonInterval, v.startedAt.Monotonic+v.reactor.AddJitter(comparisonInterval)-v.finishedAt))
 	if v.isDue {
 		v.compareSoon(nil)
 	} else if len(v.waiters) > 0 {
@@ -366,114 +368,4 @@ func (v *viewer) mergeView(view peerView) {
 		v.table.MergeRoute(route)
 	}
 	v.table.SetSettings(directory.Settings{Epoch: view.Epoch, RotationPaused: view.RotationPaused})
-}
-
-// keepContacts replaces the learned contacts by the first distinct ones that are not retired.
-func (v *viewer) keepContacts(contacts []protocol.PeerRecord) {
-	v.LearnedContacts = nil
-	for _, contact := range contacts {
-		index := slices.IndexFunc(v.LearnedContacts, func(kept protocol.PeerRecord) bool { return kept.ID == contact.ID })
-		if index >= 0 && contact.Revision > v.LearnedContacts[index].Revision {
-			v.LearnedContacts[index] = contact
-		} else if index < 0 && len(v.LearnedContacts) < MaxContactCount && !v.isRetired(contact.ID) {
-			v.LearnedContacts = append(v.LearnedContacts, contact)
-		}
-	}
-}
-
-// listProxies returns peers that have sent a view and not failed since. Before the first view it returns those that it is asking.
-func (v *viewer) listProxies() (proxies []protocol.PeerID) {
-	contacts := v.responsive
-	if len(contacts) == 0 && v.isComparing {
-		contacts = v.comparison.asking
-	}
-	for _, index := range v.reactor.Random.Perm(len(contacts)) {
-		if peer := contacts[index].ID; !v.reactor.IsSuspect(peer) && len(proxies) < proxyCount {
-			proxies = append(proxies, peer)
-		}
-	}
-	return proxies
-}
-
-func (v *viewer) isRetired(peer protocol.PeerID) bool {
-	return v.retired[peer] || v.table.IsRetired(peer)
-}
-
-// isOutdated reports whether a peer has published another address than that of a contact.
-// A dial to the contact hides the published address from every other request, so it is only a last resort.
-func (v *viewer) isOutdated(contact Contact) bool {
-	record, _ := v.table.GetPeer(contact.ID)
-	return record.Revision > 0 && record.Address != contact.Address
-}
-
-func (v *viewer) beginDial(contact Contact) {
-	v.dialCounts[contact.ID]++
-	v.OverrideAddress(contact.ID, contact.Address)
-}
-
-func (v *viewer) endDial(peer protocol.PeerID) {
-	if v.dialCounts[peer]--; v.dialCounts[peer] == 0 {
-		delete(v.dialCounts, peer)
-		v.OverrideAddress(peer, "")
-	}
-}
-
-// listCandidates returns the peers that have answered before, whose connections are probably open; then the contacts;
-// then other peers of the table. Each part is in random order, and suspect peers come last.
-//
-// All clients may share the contacts of their profiles, so in a large archive those follow the first
-// learned ones, which differ. They then alternate, because all learned ones may be outdated.
-func (v *viewer) listCandidates() []Contact {
-	random := v.reactor.Random
-	var preferred, suspect, outdated []Contact
-	isListed := map[Contact]bool{}
-	add := func(candidate Contact) {
-		switch {
-		case isListed[candidate] || v.isRetired(candidate.ID):
-		case v.isOutdated(candidate):
-			outdated = append(outdated, candidate)
-		case v.reactor.IsSuspect(candidate.ID):
-			suspect = append(suspect, candidate)
-		default:
-			preferred = append(preferred, candidate)
-		}
-		isListed[candidate] = true
-	}
-	addRecord := func(record protocol.PeerRecord) {
-		if !record.Reachability.IsOutboundOnly {
-			add(Contact{ID: record.ID, Address: record.Address})
-		}
-	}
-	avoidsProfile := len(v.LearnedContacts) >= 2*comparedPeerCount
-	for _, index := range random.Perm(len(v.responsive)) {
-		contact := v.responsive[index]
-		isLearned := slices.ContainsFunc(v.LearnedContacts, func(record protocol.PeerRecord) bool { return record.ID == contact.ID })
-		if !avoidsProfile || isLearned || !slices.Contains(v.ProfileContacts, contact) {
-			add(contact)
-		}
-	}
-	learnedOrder, profileOrder := random.Perm(len(v.LearnedContacts)), random.Perm(len(v.ProfileContacts))
-	if avoidsProfile {
-		for _, index := range learnedOrder[:comparedPeerCount] {
-			addRecord(v.LearnedContacts[index])
-		}
-	}
-	for index := range max(len(learnedOrder), len(profileOrder)) {
-		if index < len(learnedOrder) {
-			addRecord(v.LearnedContacts[learnedOrder[index]])
-		}
-		if index < len(profileOrder) {
-			add(v.ProfileContacts[profileOrder[index]])
-		}
-	}
-	peerCount := v.table.GetUnexpiredCount()
-	// An isolated client compares all the time. Other peers in each comparison would each cost a handshake.
-	if now := v.reactor.GetNow(); now >= v.tableOffsetExpiresAt || v.comparedAt != v.finishedAt {
-		v.tableOffset, v.tableOffsetExpiresAt = random.IntN(math.MaxInt32), now+tableOffsetLifetime
-	}
-	for offset := range min(peerCount, protocol.MaxViewPeerCount) {
-		addRecord(v.table.GetPeerAt((v.tableOffset%peerCount + offset) % peerCount))
-	}
-	candidates := slices.Concat(preferred, suspect, outdated)
-	return candidates[:min(len(candidates), protocol.MaxViewPeerCount)]
 }

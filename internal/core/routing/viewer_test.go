@@ -41,7 +41,7 @@ func newClientFixture() *clientFixture {
 		OverrideAddress: func(peer protocol.PeerID, address string) { f.overrides[peer] = address },
 		SaveContacts:    func([]protocol.PeerRecord) {},
 	})
-	f.viewer.connectedAt = f.now
+	f.viewer.connectedAt.Monotonic = f.now
 	f.viewer.finishComparison(nil)
 	return f
 }
@@ -114,7 +114,7 @@ func TestIsolatedLocationFromAnOutdatedRouteIsRefused(t *testing.T) {
 	f := newClientFixture()
 	f.viewer.recordUse(0)
 	f.now += time.Second
-	f.viewer.startedAt = f.now
+	f.viewer.startedAt.Monotonic = f.now
 	f.viewer.mergeView(peerView{Contact{ID: 7}, &protocol.View{NewerRoutes: []protocol.GroupPosition{{Position: 20}}}})
 	f.viewer.finishComparison(nil)
 	for position, expected := range map[protocol.Position]protocol.Code{1: protocol.CodeNotWitness, 20: protocol.CodeOK} {
@@ -150,7 +150,7 @@ func TestIsolatedOutcomeWaitsForAComparison(t *testing.T) {
 
 func TestLocationFromAnOlderRouteThanTheClientsIsRefused(t *testing.T) {
 	f := newClientFixture()
-	f.viewer.startedAt = f.now
+	f.viewer.startedAt.Monotonic = f.now
 	f.viewer.finishComparison(nil)
 	f.table.MergeRoute(protocol.Route{Position: 20, Members: []protocol.Member{{Peer: 7, Replica: 1}}})
 	for position, expected := range map[protocol.Position]protocol.Code{1: protocol.CodeNotWitness, 20: protocol.CodeOK} {
