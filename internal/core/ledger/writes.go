@@ -188,13 +188,3 @@ func (l *Ledger) GetFreeStoreCount(token protocol.WriteToken) int {
 func (l *Ledger) FindKeyedDelete(command *protocol.Delete) *protocol.Outcome {
 	return l.requests.FindKeyedDelete(command)
 }
-
-// RefuseUndecidedItems returns items with a failing precondition on each object whose version is undecided.
-func (l *Ledger) RefuseUndecidedItems(items []protocol.StoreItem) []protocol.StoreItem {
-	return l.recovery.RefuseUndecidedItems(items)
-}
-
-// GetHistoryID returns the HistoryID of the command at position, or zero if it is unknown.
-func (l *Ledger) GetHistoryID(position protocol.Position) protocol.HistoryID {
-	return l.timeline.GetHistoryID(position)
-}
