@@ -50,6 +50,7 @@ A group below format version 1 only keeps the copy, because a witness of `c229af
 
 No proof can exist for a store, but none is needed. The two executions differ only in what the client was told: "stored", or "outcome unknown". A commit is right in both.
 So a receiver that finds its store pending reads it back and commits it, where it used to abort. That alone failed its test, because the leader's probe aborted the store during the read-back, or before the receiver had started.
-The receiver now claims such a store, and a leader aborts no store of an unreachable receiver within 15 minutes of a common reboot.
+The receiver now claims such a store, and a leader aborts no store of an unreachable receiver within 60 s of a common reboot.
+That wait was first 15 minutes. Seed 636 of `TestSeeds` then failed: the store of a destroyed receiver stayed pending for longer than the 90 s in which every abandoned transfer must end.
 
 A receiver that returns later still loses the store. Never aborting would close that, but a store of unknown outcome could then appear months after its name was found absent or deleted, and it would hold one of the group's 768 slots meanwhile.

@@ -28,7 +28,7 @@ func (c *cluster) storeAfterBackupOfItsTransfer() (backups []hostBackup, stored 
 func TestRestartedReceiverCommitsAStoreThatRestoredWitnessesHaveAsPending(t *testing.T) {
 	t.Parallel()
 	// With 8 s, the receiver starts at about the time of the leader's first probe.
-	for _, absence := range []time.Duration{0, 8 * time.Second, 12 * time.Second, 14 * time.Minute} {
+	for _, absence := range []time.Duration{0, 8 * time.Second, 12 * time.Second, 45 * time.Second} {
 		t.Run(fmt.Sprint(absence), func(t *testing.T) {
 			runScript(t, restoreShape, func(c *cluster) {
 				backups, stored := c.storeAfterBackupOfItsTransfer()
@@ -210,7 +210,7 @@ func TestKnownIssueLateReceiverWipesAStoreThatRestoredWitnessesHaveAborted(t *te
 	runScript(t, restoreShape, func(c *cluster) {
 		backups, _ := c.storeAfterBackupOfItsTransfer()
 		stored, receiver := c.listOracleRecords(), c.getHolder(c.objects[0])
-		c.restoreBesideAbsentPeer(backups, receiver, 16*time.Minute)
+		c.restoreBesideAbsentPeer(backups, receiver, 2*time.Minute)
 		receiver.startPeer()
 		c.RunFor(time.Minute)
 		violation = cmp.Or(violation, catchViolation("has no copy", func() { c.assertCopiesExist(stored) }))

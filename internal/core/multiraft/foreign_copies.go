@@ -26,11 +26,13 @@ func (r *Replica) expireRollbackEvidencePeriod() {
 	}
 }
 
-// MayBeRestored reports whether the leader's replica has recently resumed after a reboot, in a group without a leader.
-func (l *Leader) MayBeRestored() bool { return l.reactor.GetNow() < l.replica.rollbackEvidenceDeadline }
+// MayBeRestoredWithin reports whether the leader's replica has resumed within duration after a reboot that left the group without a leader.
+func (l *Leader) MayBeRestoredWithin(duration time.Duration) bool {
+	return l.reactor.GetNow() < l.replica.rollbackEvidenceDeadline-rollbackEvidencePeriod+duration
+}
 
 // DisqualifyGroup stops a group whose log a foreign copy of holder contradicts, so that a recovery adopts such copies.
-// Any peer can claim one. So it does nothing unless MayBeRestored holds.
+// Any peer can claim one. So it does nothing after rollbackEvidencePeriod.
 func (l *Leader) DisqualifyGroup(holder protocol.PeerID) {
 	r := l.replica
 	if !l.IsCurrent() || l.reactor.GetNow() >= r.rollbackEvidenceDeadline {

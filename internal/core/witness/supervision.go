@@ -26,6 +26,9 @@ const (
 	// transferProbeInterval is how long a transfer is pending before, and between, probes of its receiver.
 	transferProbeInterval = 8 * time.Second
 	transferProbeTimeout  = 5 * time.Second
+	// rebootedReceiverTimeout is how long a store waits for its receiver after a common reboot. It covers a machine that
+	// boots more slowly than the witnesses, and still ends an abandoned store about as soon as any other transfer.
+	rebootedReceiverTimeout = protocol.GracePeriod
 )
 
 // supervisor asks former holders to wipe their copies, and aborts abandoned transfers.
@@ -168,7 +171,7 @@ func (s *supervisor) recordTransferReport(id protocol.TransferID) *protocol.Erro
 // mayAbortUnanswered reports whether a transfer may be aborted although its receiver has not answered a probe.
 // Restored witnesses may have lost the Commit of a store, and an abort would have its only copy wiped. Its receiver commits it again.
 func (s *supervisor) mayAbortUnanswered(isStore bool, receiver protocol.PeerID) bool {
-	return !isStore || !s.leader.MayBeRestored() || s.table.Peers.IsRetired(receiver)
+	return !isStore || !s.leader.MayBeRestoredWithin(rebootedReceiverTimeout) || s.table.Peers.IsRetired(receiver)
 }
 
 // probeTransfers aborts each old transfer that its receiver is not working on.
