@@ -24,7 +24,7 @@ func newPutCommand(app *application) *cobra.Command {
 		Use:   "put NAME FILE",
 		Short: "Store one document",
 		Long: `Store FILE, or stdin if FILE is -, under NAME, which is bucket/key. A document may have up to 256 MiB.
-If NAME ends in a slash, the name of FILE is appended, as cp does.
+If NAME ends in / or /., the name of FILE is appended, as cp does.
 The command returns once the document is durable on its first holder and recorded by a majority of its witnesses.
 It replaces the only copy of an existing document. Empty contents, as from a failed pipeline, do so only with --force.`,
 		Example: "  custody put letters/1921/june.pdf june.pdf",
@@ -74,9 +74,12 @@ func runPut(ctx context.Context, app *application, name, path string, options cl
 	})
 }
 
-// appendFileName completes a name that ends in a slash with the name of a regular file.
-// A pipe or a descriptor such as /dev/stdin has the same path for every document, so name then stays as it is.
+// appendFileName completes the name of a directory, which ends in "/" or "/.", with the name of a regular file.
+// A pipe or a descriptor such as /dev/stdin has the same path for every document, so the result then ends in a slash.
 func appendFileName(name, path string) string {
+	if strings.HasSuffix(name, "/.") {
+		name = strings.TrimSuffix(name, ".")
+	}
 	if !strings.HasSuffix(name, "/") || path == standardStream {
 		return name
 	}

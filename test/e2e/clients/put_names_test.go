@@ -17,6 +17,7 @@ func TestPutToADirectoryNameReplacesNoOtherDocument(t *testing.T) {
 	harness.WriteFileTree(t, source, testcluster.Documents{"a.pdf": []byte("first"), "b.pdf": []byte("second")})
 	cluster.RunCommand("put", "letters/1974/", filepath.Join(source, "a.pdf")).ExpectExitCode(0)
 	cluster.RunCommand("put", "letters/1974/", filepath.Join(source, "b.pdf")).ExpectExitCode(0)
+	cluster.RunCommand("put", "letters/.", filepath.Join(source, "b.pdf")).ExpectExitCode(0)
 	cluster.RunCommand("put", "letters/", filepath.Join(source, "a.pdf")).ExpectExitCode(0)
 	for _, input := range []string{"-", "/dev/stdin"} {
 		command, stdin := cluster.NewCommand("put", "letters/1974/", input), testassert.RequireValue(os.Open(filepath.Join(source, "a.pdf")))
@@ -25,7 +26,8 @@ func TestPutToADirectoryNameReplacesNoOtherDocument(t *testing.T) {
 		testassert.RequireNoError(t, stdin.Close())
 	}
 	cluster.RunCommand("put", "letters/1975/", os.DevNull).ExpectExitCode(0)
-	expected := testcluster.Documents{"letters/1974/a.pdf": []byte("first"), "letters/1974/b.pdf": []byte("second"), "letters/a.pdf": []byte("first"), "letters/1975/": nil}
+	expected := testcluster.Documents{"letters/1974/a.pdf": []byte("first"), "letters/1974/b.pdf": []byte("second"), "letters/1975/": nil}
+	expected["letters/a.pdf"], expected["letters/b.pdf"] = []byte("first"), []byte("second")
 	harness.ExpectListedNames(t, cluster.Client, client.ListOptions{}, expected.ListNames()...)
 	cluster.ExpectDocuments(expected)
 }
