@@ -38,8 +38,10 @@ A mixed spelling in an unavailable group can therefore still get a second docume
 ## Repairs
 
 The guide's repair was a repeated `import`, which also published every document again that had been deleted on purpose. A deleted document has no record, and a lost one has,
-so `--repair-only` stores a file only over a damaged record, under the precondition of that version. An `unrecovered` record counts as lost: the recovery has already
-needed `--accept-lost-writes`, which accepts an undone delete.
+so `--repair-only` stores a file only over a damaged record, under the precondition of that version.
+
+An `unrecovered` record first counted as lost too, because the recovery has already needed `--accept-lost-writes`. That was wrong. In a test, two witnesses missed 20 deletes and then were the only survivors.
+All 20 unrecovered records were deleted documents, `status` advised `--repair-only`, and that published them again. Such a record now needs `--force`.
 
 ## A name that ends in a slash
 

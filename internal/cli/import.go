@@ -41,7 +41,7 @@ To repair lost documents, pass --repair-only. Without it, the command also store
 	}
 	command.Flags().BoolVar(&options.Force, "force", false, "store every file, which replaces copies on unreachable peers; implies --overwrite")
 	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace documents that have other contents; they keep their content type and metadata")
-	command.Flags().BoolVar(&options.RepairOnly, "repair-only", false, "store only the files whose documents are lost; --force then adds only those on unreachable peers")
+	command.Flags().BoolVar(&options.RepairOnly, "repair-only", false, "store only the files whose documents are lost; --force then adds only those that are unrecovered or on unreachable peers")
 	command.Flags().BoolVar(&options.SkipLinks, "skip-links", false, skipLinksHelp)
 	return command
 }

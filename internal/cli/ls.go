@@ -88,7 +88,7 @@ func reportUnconfirmedRecords(records iter.Seq2[client.Record, error]) iter.Seq2
 		}
 		if unconfirmedCount > 0 {
 			yield(client.Record{}, newExitError(exitRefused, errorIncomplete,
-				"%d listed documents are unrecovered, so each was either deleted or lost: a writer can remove the deleted ones with 'custody rm', and store the others again with 'custody import --repair-only'", unconfirmedCount))
+				"%d listed documents are unrecovered, so each was either deleted or lost: a writer can remove the deleted ones with 'custody rm', and store the others again with 'custody import --repair-only --force'", unconfirmedCount))
 		}
 	}
 }

@@ -36,7 +36,7 @@ type ImportOptions struct {
 	// Force also stores the files that the archive already has, which replaces copies on unreachable peers. It implies Overwrite.
 	Force bool
 	// RepairOnly stores only the files whose documents have a record and are lost, so that no deleted document returns.
-	// Force then adds only the documents on unreachable peers, and does not imply Overwrite.
+	// Force then adds only the documents that are unrecovered or on unreachable peers, and does not imply Overwrite.
 	RepairOnly bool
 }
 
@@ -247,6 +247,9 @@ func (j *importer) decideStore(ctx context.Context, item importItem, record *cli
 		j.tracker.recordSuccess(OutcomeSkipped, 0)
 	case record.Damage == client.CodeHolderUnreachable && !j.Force && (isEqual || j.RepairOnly):
 		j.recordFailure(ctx, OutcomeUnreadable, item, fmt.Errorf("%w: keep the file, and retry later or, as a writer, pass --force", record.CheckDamage()))
+	case record.Damage == client.CodeUnrecovered && j.RepairOnly && !j.Force: // A surviving witness that missed a delete leaves such a record.
+		j.recordFailure(ctx, OutcomeUnreadable, item,
+			fmt.Errorf("%w, so the document was deleted or lost: remove the deleted ones with 'custody rm', and then pass --force", record.CheckDamage()))
 	case !isEqual && !j.Overwrite:
 		j.recordConflict(ctx, item, hasEqualContents)
 	default:

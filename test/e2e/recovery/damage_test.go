@@ -231,12 +231,9 @@ func TestListingsAreIncompleteWhileARecordHasNoName(t *testing.T) {
 	cluster.RunCommand("export", "papers", t.TempDir()).ExpectExitCode(0)
 }
 
-func TestRecoverGroupListsNoDeletedDocumentAsConfirmed(t *testing.T) {
-	t.Parallel()
-	cluster, _ := startPausedGroup(t, 1)
-	outputDirectory, witnesses, gateway := t.TempDir(), cluster.GetWitnesses(0), harness.StartGateway(t, cluster.GetClientProfilePath())
-	cluster.RunCommand("export", "papers", outputDirectory).ExpectExitCode(0)
-	confirmedListing := gateway.SendRequest("GET", "/papers?list-type=2", "").Body
+// recoverWithoutADelete deletes papers/0, the only document of group 0, and rebuilds the group from a survivor that has missed the delete.
+func recoverWithoutADelete(t *testing.T, cluster *testcluster.Cluster) {
+	witnesses := cluster.GetWitnesses(0)
 	waitForAppliedWrites(t, cluster)
 	waitForAppliedWrites(t, cluster) // The first entry is now durable on the survivor.
 	witnesses[0].Kill()
@@ -246,6 +243,15 @@ func TestRecoverGroupListsNoDeletedDocumentAsConfirmed(t *testing.T) {
 	harness.DestroyPeers(cluster, destroyed...)
 	cluster.StartPeer(witnesses[0])
 	cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--accept-loss").ExpectExitCode(0)
+}
+
+func TestRecoverGroupListsNoDeletedDocumentAsConfirmed(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startPausedGroup(t, 1)
+	outputDirectory, gateway := t.TempDir(), harness.StartGateway(t, cluster.GetClientProfilePath())
+	cluster.RunCommand("export", "papers", outputDirectory).ExpectExitCode(0)
+	confirmedListing := gateway.SendRequest("GET", "/papers?list-type=2", "").Body
+	recoverWithoutADelete(t, cluster)
 
 	if output := cluster.RunCommand("ls", "papers/").ExpectExitCode(4); !strings.Contains(output.Stdout, "unrecovered") {
 		t.Errorf("ls printed %q, expected an unrecovered row", output.Stdout)

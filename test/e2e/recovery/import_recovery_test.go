@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"os"
 	"testing"
 
 	"custody/test/e2e/harness"
@@ -37,4 +38,19 @@ func TestImportIntoARecoveringGroupReplacesNothing(t *testing.T) {
 			cluster.ExpectDocuments(testcluster.Documents{"scans/0001.tif": []byte("first box")})
 		})
 	}
+}
+
+func TestRepairStoresAnUnrecoveredDocumentOnlyWithForce(t *testing.T) {
+	t.Parallel()
+	cluster, documents := startPausedGroup(t, 1)
+	originals := t.TempDir()
+	cluster.RunCommand("export", "papers", originals).ExpectExitCode(0)
+	recoverWithoutADelete(t, cluster)
+
+	output := cluster.RunCommand("import", originals, "papers", "--repair-only", "--json")
+	harness.ExpectTreeSummary(t, output, 4, harness.TreeSummary{UnreadableCount: 1})
+	harness.ExpectOutputText(t, output.Stderr, "deleted or lost", "--force")
+	expectUnrecovered(t, cluster, "get", "papers/0", os.DevNull)
+	harness.ExpectTreeSummary(t, cluster.RunCommand("import", originals, "papers", "--repair-only", "--force", "--json"), 0, harness.TreeSummary{CopiedCount: 1})
+	cluster.ExpectDocuments(documents)
 }
