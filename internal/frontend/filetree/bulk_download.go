@@ -22,6 +22,9 @@ type bulkDownloader struct {
 	archive   *client.Client
 	reader    *client.BulkReader
 	readCount atomic.Int64
+	stopJob   context.CancelCauseFunc // Ends the context of the reads.
+	// isLinkDead is set when the link has stopped the job. No refusal is a finding about its document then.
+	isLinkDead atomic.Bool
 
 	mutex    sync.Mutex
 	deferred []*documentRead
@@ -40,12 +43,20 @@ func (r *documentRead) reportResult(ctx context.Context) {
 	r.done(ctx, r.info, r.err)
 }
 
-func newBulkDownloader(ctx context.Context, archive *client.Client) *bulkDownloader {
-	return &bulkDownloader{archive: archive, reader: archive.NewBulkReader(ctx)}
+func newBulkDownloader(ctx context.Context, archive *client.Client, stopJob context.CancelCauseFunc) *bulkDownloader {
+	return &bulkDownloader{archive: archive, reader: archive.NewBulkReader(ctx), stopJob: stopJob}
+}
+
+// stopIfLinkIsDead ends the job if failure may be due to a dead link. Each queued read would otherwise wait for several timeouts, and then blame its group.
+func (d *bulkDownloader) stopIfLinkIsDead(failure error) {
+	if linkErr := d.archive.CheckLink(failure); linkErr != nil {
+		d.isLinkDead.Store(true)
+		d.stopJob(linkErr)
+	}
 }
 
 // queueRead is readVersion with the first attempt queued in bulk. The info that done receives always has its Name.
-// The context that done receives has not ended if the read failed before the end of ctx.
+// The context that done receives has not ended if the read failed before the end of ctx, unless the link is dead.
 func (d *bulkDownloader) queueRead(
 	ctx context.Context, record client.Record, consume func(*client.Reader) error, done func(context.Context, client.Info, error),
 ) {
@@ -57,7 +68,10 @@ func (d *bulkDownloader) queueRead(
 				read.info, read.err = readVersion(ctx, d.archive, record.Name, client.GetOptions{}, consume)
 			}
 		}
-		if ctx.Err() != nil || !mayBeTimeout(read.err) || d.archive.CheckLink(read.err) != nil || !d.deferRead(read) {
+		if mayBeTimeout(read.err) {
+			d.stopIfLinkIsDead(read.err)
+		}
+		if ctx.Err() != nil || !mayBeTimeout(read.err) || !d.deferRead(read) {
 			read.reportResult(ctx)
 		}
 	})
@@ -85,9 +99,12 @@ func (d *bulkDownloader) finishReads(ctx context.Context) {
 	for _, read := range d.deferred {
 		records = append(records, &read.record)
 	}
-	mayRepeat := len(records) > 0 && d.readCount.Load() > 1 && d.archive.CheckLink(d.deferred[0].err) == nil
+	mayRepeat := len(records) > 0 && d.readCount.Load() > 1 && ctx.Err() == nil
 	if mayRepeat {
 		d.archive.NewCopyChecker(ctx).CheckRecords(records)
+	}
+	if len(records) > 0 {
+		d.stopIfLinkIsDead(d.deferred[0].err)
 	}
 	refusalCount := 0
 	for _, read := range d.deferred {
@@ -99,6 +116,10 @@ func (d *bulkDownloader) finishReads(ctx context.Context) {
 				refusalCount = 0
 			}
 		}
-		read.reportResult(context.WithoutCancel(ctx))
+		if d.isLinkDead.Load() {
+			read.reportResult(ctx)
+		} else {
+			read.reportResult(context.WithoutCancel(ctx))
+		}
 	}
 }

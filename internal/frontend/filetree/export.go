@@ -93,7 +93,7 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 		defer system.Close()
 		job.syncs = startSharedSync(system)
 	}
-	job.reader = newBulkDownloader(ctx, archive)
+	job.reader = newBulkDownloader(ctx, archive, stopExport)
 	documents := make(chan client.Record, exportWorkerCount)
 	var workers sync.WaitGroup
 	for range exportWorkerCount {
@@ -110,6 +110,7 @@ func (j *exporter) listDocuments(ctx context.Context, documents chan<- client.Re
 	defer close(documents)
 	for record, err := range j.archive.List(ctx, client.ListOptions{Prefix: j.Prefix, ContinueOnError: true, RecordsOnly: true}) {
 		if err != nil {
+			j.reader.stopIfLinkIsDead(err)
 			return err
 		}
 		j.tracker.foundCount.Add(1)

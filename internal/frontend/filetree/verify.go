@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"strings"
@@ -53,23 +54,42 @@ func Verify(ctx context.Context, archive *client.Client, options VerifyOptions, 
 		VerifyOptions: options, archive: archive, tracker: tracker,
 		listed: map[client.ObjectID]bool{}, directories: map[string]bool{}, spellings: newSpellingIndex(options.Directory, options.Prefix),
 	}
-	err := job.readDocuments(ctx)
+	ctx, stopJob := context.WithCancelCause(ctx)
+	defer stopJob(nil)
+	err := job.readDocuments(ctx, newBulkDownloader(ctx, archive, stopJob))
 	if err == nil && job.Directory != "" {
 		err = job.findAbsentFiles(ctx)
 	}
 	for _, info := range job.unmatched.Range {
 		tracker.recordSuccess(OutcomeExtra, info.(client.Info).Size)
 	}
-	err = cmp.Or(ctx.Err(), err)
+	err = cmp.Or(context.Cause(ctx), err)
 	tracker.isPartial.Store(err != nil)
 	return err
 }
 
-func (j *verifier) readDocuments(ctx context.Context) error {
-	bulk := newBulkDownloader(ctx, j.archive)
+// listRecords also lists the other spellings of the prefix, below which an import finds the documents of its files too.
+func (j *verifier) listRecords(ctx context.Context) iter.Seq2[client.Record, error] {
+	prefixes := []string{j.Prefix}
+	if j.Directory != "" {
+		prefixes = listSpellings(j.Prefix)
+	}
+	return func(yield func(client.Record, error) bool) {
+		for _, prefix := range prefixes {
+			for record, err := range j.archive.List(ctx, client.ListOptions{Prefix: prefix, ContinueOnError: true, RecordsOnly: true}) {
+				if !yield(record, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (j *verifier) readDocuments(ctx context.Context, bulk *bulkDownloader) error {
 	defer bulk.finishReads(ctx)
-	for record, err := range j.archive.List(ctx, client.ListOptions{Prefix: j.Prefix, ContinueOnError: true, RecordsOnly: true}) {
+	for record, err := range j.listRecords(ctx) {
 		if err != nil {
+			bulk.stopIfLinkIsDead(err)
 			return err
 		}
 		j.tracker.foundCount.Add(1)
@@ -80,9 +100,10 @@ func (j *verifier) readDocuments(ctx context.Context) error {
 			_, err := reader.WriteTo(io.Discard)
 			return err
 		}, func(ctx context.Context, info client.Info, err error) {
+			_, relative := splitName(info.Name, j.Prefix)
 			if err != nil {
 				j.tracker.recordFailure(ctx, OutcomeUnreadable, info.Name, err)
-			} else if outcome, err := j.compareWithFile(info, info.Name[len(j.Prefix):]); outcome == OutcomeExtra && hasOtherSpellings(info.Name) {
+			} else if outcome, err := j.compareWithFile(info, relative); outcome == OutcomeExtra && hasOtherSpellings(info.Name) {
 				j.unmatched.Store(info.Name, info)
 			} else {
 				j.recordOutcome(ctx, info, outcome, err)

@@ -137,6 +137,7 @@ func TestImportStoresOneDocumentForEverySpellingOfAFile(t *testing.T) {
 		copied := writeNormalizedTree(t, form, files)
 		harness.ExpectTreeSummary(t, cluster.RunCommand("import", copied, form.String(prefix), "--json"), 0, harness.TreeSummary{UnchangedCount: len(files)})
 		harness.ExpectOutputText(t, cluster.RunCommand("verify", prefix, "--against", copied).ExpectExitCode(0).Stdout, "Checked 62", "0 extra")
+		harness.ExpectOutputText(t, cluster.RunCommand("verify", form.String(prefix), "--against", copied).ExpectExitCode(0).Stdout, "Checked 62", "0 extra")
 	}
 
 	edited := writeNormalizedTree(t, norm.NFD, testcluster.Documents{mixedPath: []byte("edited")})

@@ -1,6 +1,8 @@
 package network
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"custody/client"
 	"custody/internal/base/health"
 	"custody/internal/bench/homenet"
+	"custody/internal/frontend/filetree"
 	"custody/internal/operator/admin"
 	"custody/test/e2e/harness"
 	"custody/test/testcluster"
@@ -51,6 +54,30 @@ func TestListingBehindADeadLinkBlamesNoGroup(t *testing.T) {
 		}
 		if client.GetCode(failure) != client.CodeUnreachable || !strings.Contains(failure.Error(), "not reached") {
 			t.Errorf("the listing ends with %v, expected code %s and groups that were not reached", failure, client.CodeUnreachable)
+		}
+	})
+}
+
+func TestVerifyStopsAtADeadLinkAndBlamesNoDocument(t *testing.T) {
+	t.Parallel()
+	const timeout = 4 * time.Second
+	testcluster.RunInHomes(t, testcluster.Options{GroupCount: 256, Epoch: time.Hour}, homenet.Population{}, func(c *testcluster.Cluster) {
+		c.PutDocuments(testcluster.GenerateDocuments("papers", 1500, 100))
+		archive := c.OpenClient(c.GetClientProfilePath(), client.Options{Timeout: timeout})
+		c.Homes.GetClientHome().UpdateLink(func(link *homenet.Link) { link.DownlinkRate = 1_000_000 / 8 })
+		tracker := filetree.NewTracker(func(name string, err error) { t.Errorf("%s is reported with %v, expected no finding", name, err) })
+		results := make(chan error, 1)
+		go func() { results <- filetree.Verify(t.Context(), archive, filetree.VerifyOptions{}, tracker) }()
+		c.WaitUntil("the listing is under way", func(context.Context) error {
+			if tracker.GetSummary().FoundCount < 200 {
+				return errors.New("it has too few documents")
+			}
+			return nil
+		})
+		c.Homes.GetClientHome().UpdateLink(func(link *homenet.Link) { link.LossShare = 1 })
+		failedAt := time.Now()
+		if err := <-results; client.GetCode(err) != client.CodeUnreachable || time.Since(failedAt) > 3*timeout {
+			t.Errorf("Verify returned %v after %s, expected code %s within %s", err, time.Since(failedAt), client.CodeUnreachable, 3*timeout)
 		}
 	})
 }
