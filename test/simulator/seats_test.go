@@ -129,7 +129,7 @@ func TestSlowPeerLosesItsSeatsAndGetsNoOthers(t *testing.T) {
 				slow.crashPeer(true)
 				slowDown(slow)
 				slow.startPeer()
-				c.waitForCondition(time.Minute, "the slow peer has no replica", func() bool { return countReplicas(slow) == 0 })
+				c.waitForCondition(15*time.Second, "the slow peer has no replica", func() bool { return countReplicas(slow) == 0 })
 				for _, h := range c.hosts[1:4] {
 					h.destroyHost()
 					c.assertTrue(!c.RunUntil(90*time.Second, func() bool { return countReplicas(slow) > 0 }), "the slow peer has got a replica")

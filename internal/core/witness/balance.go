@@ -10,6 +10,8 @@ import (
 const (
 	// balanceInterval is the mean time between two moves in one group. Each costs a snapshot.
 	balanceInterval = 20 * time.Second
+	// slowMoveInterval separates two attempts to replace a slow follower. The first is at once, because its documents may be unreadable meanwhile.
+	slowMoveInterval = 5 * time.Second
 	// maxShareFactor times its share of replicas excludes a peer from a move, so that a small domain does not get every group.
 	maxShareFactor = 2
 	// minReplicaGain is the smallest difference in replicas that a move evens out. One less would only swap the two peers' counts.
@@ -19,11 +21,10 @@ const (
 // balanceReplicas begins to move the replica of one healthy follower, if a better peer exists for it.
 func (r *repairer) balanceReplicas(voters voterSet) {
 	r.moved, r.recruiting.failureCount = 0, 0
-	followers := voters.filterVoters(func(voter voterFacts) bool { return !voter.isLeader })
-	slow, hasSlow := followers.findFirst(func(voter voterFacts) bool { return voter.hasSlowUplink })
-	if hasSlow && r.moveSlowReplica(slow.Member) || slices.ContainsFunc(voters, voterFacts.isSilent) {
+	if slices.ContainsFunc(voters, voterFacts.isSilent) {
 		return
 	}
+	followers := voters.filterVoters(func(voter voterFacts) bool { return !voter.isLeader })
 	// The failure of a domain with half of the voters would stop the group.
 	concentrated := followers.filterVoters(func(voter voterFacts) bool {
 		record, _ := r.table.Peers.GetPeer(voter.Peer)
@@ -42,9 +43,14 @@ func (r *repairer) getReplicaShare() int {
 
 // moveSlowReplica reports whether it began to replace a follower with a slow uplink. Any faster peer may succeed it, if
 // minNonWitnessCount faster ones stay outside the group. Otherwise slow peers would have to hold the group's documents.
-func (r *repairer) moveSlowReplica(slow protocol.Member) bool {
+func (r *repairer) moveSlowReplica(voters voterSet) bool {
+	slow, hasSlow := voters.findFirst(func(voter voterFacts) bool { return voter.hasSlowUplink && !voter.isLeader })
+	if !hasSlow || r.reactor.GetNow() < r.nextSlowMoveTime {
+		return false
+	}
+	r.nextSlowMoveTime, r.recruiting.failureCount = r.reactor.GetNow()+r.reactor.AddJitter(slowMoveInterval), 0
 	isFast := func(id protocol.PeerID) bool { return !r.table.Peers.HasSlowUplink(id) }
-	return len(r.drawNonWitnesses(minNonWitnessCount+1, isFast)) > minNonWitnessCount && r.startMove(slow, candidateLimits{maxPenalty: slowUplinkPenalty - 1})
+	return len(r.drawNonWitnesses(minNonWitnessCount+1, isFast)) > minNonWitnessCount && r.startMove(slow.Member, candidateLimits{maxPenalty: slowUplinkPenalty - 1})
 }
 
 // moveFullestReplica reports whether it began to replace the follower with the most replicas, by a peer whose penalty is lower by minGain.

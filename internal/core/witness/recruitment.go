@@ -15,12 +15,14 @@ const (
 	probedCandidateCount = 2 * (minNonWitnessCount + 1)
 	// recruitmentTimeout allows for a handshake on a slow link.
 	recruitmentTimeout = 4 * time.Second
+	// recruitmentBackoff keeps a group without a successor from probing at every tick.
 	recruitmentBackoff = time.Second
 	// minNonWitnessCount reachable peers must stay outside a group, or its objects could not rotate.
 	minNonWitnessCount = 2
 	// After maxFailedRecruitmentCount failures in a row, lost messages are an unlikely cause, and the group lacks a successor.
 	maxFailedRecruitmentCount = 3
-	maxStalledPeerCount       = 256
+	// maxStalledPeerCount bounds the memory of a long term. A forgotten peer only gets another turn.
+	maxStalledPeerCount = 256
 )
 
 // recruitmentState is what a leader remembers of its recruitments.
@@ -149,8 +151,10 @@ func (r *repairer) rankAnswer(candidate protocol.PeerID, answer *protocol.Replic
 
 // markStalled makes the next recruitments try every other candidate before peer.
 func (r *repairer) markStalled(peer protocol.PeerID) {
-	stalled := r.recruiting.stalledPeers
-	r.recruiting.stalledPeers = append(stalled[max(0, len(stalled)+1-maxStalledPeerCount):], peer)
+	r.recruiting.stalledPeers = append(r.recruiting.stalledPeers, peer)
+	if len(r.recruiting.stalledPeers) > maxStalledPeerCount {
+		r.recruiting.stalledPeers = r.recruiting.stalledPeers[1:]
+	}
 }
 
 func (r *repairer) addLearner(peer protocol.PeerID, plan recruitment) {

@@ -38,6 +38,7 @@ type repairer struct {
 	nextStepTime       reactor.Instant
 	nextTransferTime   reactor.Instant
 	nextBalanceTime    reactor.Instant
+	nextSlowMoveTime   reactor.Instant
 	nextUplinkPollTime reactor.Instant
 
 	// endangered is the first follower in danger, as it has been since endangeredSince.
@@ -85,6 +86,7 @@ func (r *repairer) repairGroup() {
 	case r.releaseReceiver():
 	case isShort:
 		r.recruitWitness(r.planReplacement(voters, voterFacts{}))
+	case r.moveSlowReplica(voters):
 	case r.reactor.GetNow() >= r.nextBalanceTime:
 		r.nextBalanceTime = r.reactor.GetNow() + r.reactor.AddJitter(balanceInterval)
 		r.balanceReplicas(voters)
