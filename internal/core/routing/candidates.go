@@ -35,13 +35,13 @@ func (v *viewer) listProxies() (proxies []protocol.PeerID) {
 }
 
 func (v *viewer) isRetired(peer protocol.PeerID) bool {
-	return v.retired[peer] || v.table.IsRetired(peer)
+	return v.retired[peer] || v.table.Peers.IsRetired(peer)
 }
 
 // isOutdated reports whether a peer has published another address than that of a contact.
 // A dial to the contact hides the published address from every other request, so it is only a last resort.
 func (v *viewer) isOutdated(contact Contact) bool {
-	record, _ := v.table.GetPeer(contact.ID)
+	record, _ := v.table.Peers.GetPeer(contact.ID)
 	return record.Revision > 0 && record.Address != contact.Address
 }
 
@@ -106,13 +106,13 @@ func (v *viewer) listCandidates() []Contact {
 			add(v.ProfileContacts[profileOrder[index]])
 		}
 	}
-	peerCount := v.table.GetUnexpiredCount()
+	peerCount := v.table.Peers.GetUnexpiredCount()
 	// An isolated client compares all the time. Other peers in each comparison would each cost a handshake.
 	if now := v.reactor.GetNow(); now >= v.tableOffsetExpiresAt || v.comparedAt.Monotonic != v.finishedAt {
 		v.tableOffset, v.tableOffsetExpiresAt = random.IntN(math.MaxInt32), now+tableOffsetLifetime
 	}
 	for offset := range min(peerCount, protocol.MaxViewPeerCount) {
-		addRecord(v.table.GetPeerAt((v.tableOffset%peerCount + offset) % peerCount))
+		addRecord(v.table.Peers.GetPeerAt((v.tableOffset%peerCount + offset) % peerCount))
 	}
 	candidates := slices.Concat(preferred, suspect, outdated)
 	return candidates[:min(len(candidates), protocol.MaxViewPeerCount)]

@@ -152,7 +152,7 @@ func TestLocationFromAnOlderRouteThanTheClientsIsRefused(t *testing.T) {
 	f := newClientFixture()
 	f.viewer.startedAt.Monotonic = f.now
 	f.viewer.finishComparison(nil)
-	f.table.MergeRoute(protocol.Route{Position: 20, Members: []protocol.Member{{Peer: 7, Replica: 1}}})
+	f.table.Routes.MergeRoute(protocol.Route{Position: 20, Members: []protocol.Member{{Peer: 7, Replica: 1}}})
 	for position, expected := range map[protocol.Position]protocol.Code{1: protocol.CodeNotWitness, 20: protocol.CodeOK} {
 		if err := f.AcceptLocation(0, protocol.Location{RoutePosition: position}, f.now); protocol.GetCode(err) != expected {
 			t.Errorf("the route at %d has the error %v, expected code %s", position, err, expected)

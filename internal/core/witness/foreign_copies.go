@@ -83,8 +83,8 @@ func (c *copyChecker) findDivergentCopies(check waitingCheck, copies []protocol.
 // recordRollback requires that a majority has confirmed the ledger in which the evidence was found.
 // The holder repeats its check while it has such a copy, which repeats any command that is lost or refused.
 func (c *copyChecker) recordRollback(holder protocol.PeerID, evidence rollbackEvidence) {
-	_, isPeer := c.table.GetPeer(holder)
-	isRevoked := c.table.IsRevoked(holder)
+	_, isPeer := c.table.Peers.GetPeer(holder)
+	isRevoked := c.table.Orders.IsRevoked(holder)
 	if evidence.provesRollback && !isRevoked {
 		c.leader.DisqualifyGroup(holder)
 	}

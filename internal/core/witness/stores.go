@@ -149,7 +149,7 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 			}, true
 		},
 	}
-	search.Scale = placement.Scale{Epoch: p.table.GetSettings().Epoch, FairByteCount: hints.FairByteCount, TransferSize: search.Offer.ByteCount}
+	search.Scale = placement.Scale{Epoch: p.table.Orders.GetSettings().Epoch, FairByteCount: hints.FairByteCount, TransferSize: search.Offer.ByteCount}
 	search.Offer.ShareLimit.UploadDuration = search.Scale.GetUploadBudget()
 	if isLarge {
 		search.Offer.ShareLimit.UploadDuration /= 2
