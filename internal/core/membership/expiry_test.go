@@ -136,8 +136,8 @@ func (c *churningTable) joinPeer() protocol.PeerID {
 	if c.random.Float64() < 0.5 {
 		record.Domain = fmt.Sprintf("region-%d", c.random.IntN(500))
 	}
-	if !c.MergePeer(record) {
-		panic(fmt.Sprintf("the table is full at %d IDs", c.GetIDCount()))
+	if !c.Peers.MergePeer(record) {
+		panic(fmt.Sprintf("the table is full at %d IDs", c.Peers.GetIDCount()))
 	}
 	return record.ID
 }
@@ -152,9 +152,9 @@ func runChurn(peerCount int, duration, sweepInterval time.Duration) *churningTab
 		for range sweepInterval / departureInterval {
 			c.now = addDuration(c.now, departureInterval)
 			index := c.random.IntN(peerCount)
-			record, _ := c.GetPeer(c.live[index])
+			record, _ := c.Peers.GetPeer(c.live[index])
 			record.AbsentSince = c.now
-			c.MergePeer(record)
+			c.Peers.MergePeer(record)
 			c.live[index] = c.joinPeer()
 		}
 		ExpireAddresses(c.Table, 1, c.now)
@@ -164,7 +164,7 @@ func runChurn(peerCount int, duration, sweepInterval time.Duration) *churningTab
 		for offset := range testArchive.WitnessCount {
 			route.Members = append(route.Members, protocol.Member{Peer: c.live[(5*group+offset)%peerCount], Replica: 1})
 		}
-		c.MergeRoute(route)
+		c.Routes.MergeRoute(route)
 	}
 	c.live = nil
 	return c
@@ -184,9 +184,9 @@ func TestTableOf100000LivePeersFitsIn6MB(t *testing.T) {
 	baseline := measureHeap()
 	table := runChurn(100_000, 3*time.Hour, expiryInterval)
 	size := measureHeap() - baseline
-	t.Logf("%.2f MB for %d addresses and %d IDs", size/1e6, table.GetUnexpiredCount(), table.GetIDCount())
-	if size > 6e6 || table.GetEligibleCount() != 100_000 {
-		t.Errorf("%d eligible peers take %.0f bytes, expected 100000 in at most 6 MB", table.GetEligibleCount(), size)
+	t.Logf("%.2f MB for %d addresses and %d IDs", size/1e6, table.Peers.GetUnexpiredCount(), table.Peers.GetIDCount())
+	if size > 6e6 || table.Peers.GetEligibleCount() != 100_000 {
+		t.Errorf("%d eligible peers take %.0f bytes, expected 100000 in at most 6 MB", table.Peers.GetEligibleCount(), size)
 	}
 }
 
@@ -211,7 +211,7 @@ func TestKnownIssueDirectoryKeepsEveryID(t *testing.T) {
 	t.Parallel()
 	const peerCount = 100
 	var violation error
-	if count := runChurn(peerCount, 366*day, 3*day).GetIDCount(); count > 100*peerCount {
+	if count := runChurn(peerCount, 366*day, 3*day).Peers.GetIDCount(); count > 100*peerCount {
 		violation = fmt.Errorf("the directory of %d live peers has %d IDs after a year of churn", peerCount, count)
 	}
 	testassert.ExpectKnownIssue(t, violation)
@@ -221,19 +221,19 @@ func TestYearOfChurn(t *testing.T) {
 	testassert.SkipIfShort(t)
 	baseline := measureHeap()
 	month := runChurn(*yearPeerCount, 30*day, 3*day)
-	monthSize, monthCount := measureHeap()-baseline, month.GetIDCount()
+	monthSize, monthCount := measureHeap()-baseline, month.Peers.GetIDCount()
 	table := runChurn(*yearPeerCount, 366*day, 3*day)
-	addedCount := table.GetIDCount() - monthCount
+	addedCount := table.Peers.GetIDCount() - monthCount
 	checkSize := func(kind string) {
 		size := measureHeap() - baseline
 		sizePerID := (size - monthSize) / float64(addedCount)
-		t.Logf("%.1f MB with %d addresses and %d IDs; %.2f bytes for each further %s ID", size/1e6, table.GetUnexpiredCount(), table.GetIDCount(), sizePerID, kind)
-		if sizePerID > 16 || table.GetEligibleCount() != *yearPeerCount {
-			t.Errorf("%d peers are eligible, expected %d and at most 16 bytes for each %s ID", table.GetEligibleCount(), *yearPeerCount, kind)
+		t.Logf("%.1f MB with %d addresses and %d IDs; %.2f bytes for each further %s ID", size/1e6, table.Peers.GetUnexpiredCount(), table.Peers.GetIDCount(), sizePerID, kind)
+		if sizePerID > 16 || table.Peers.GetEligibleCount() != *yearPeerCount {
+			t.Errorf("%d peers are eligible, expected %d and at most 16 bytes for each %s ID", table.Peers.GetEligibleCount(), *yearPeerCount, kind)
 		}
 	}
 	checkSize("absent")
-	for ids := range slices.Chunk(table.ListAbsentPeers(addDuration(table.now, time.Hour)), 1<<15) {
+	for ids := range slices.Chunk(table.Peers.ListAbsentPeers(addDuration(table.now, time.Hour)), 1<<15) {
 		if _, err := table.MergeOrder(directory.SignOrder(orderKey, protocol.Order{Kind: protocol.OrderRevoke, Peers: ids, RemovesRecords: true})); err != nil {
 			t.Fatal(err)
 		}

@@ -82,7 +82,7 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 	a.addExpiredHolders(survey, groups.loads)
 	survey.addHolderLoads(groups.loads)
 	survey.countPeers()
-	survey.markOutdatedPeers(readTable(a, (*directory.Table).GetTargetFormat))
+	survey.markOutdatedPeers(readTable(a, getTargetFormat))
 	a.addNamesOfPeersInDanger(survey)
 	survey.Status.ShortestEpochSeconds = int64(survey.getShortestEpoch().Seconds())
 	survey.AddVerdict()

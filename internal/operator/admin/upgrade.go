@@ -86,7 +86,7 @@ func (u *Upgrade) CheckFeasibility() error {
 
 // PublishUpgrade raises the archive's target version, which cannot be undone, and asks each outdated peer that answers to upgrade.
 func (a *Admin) PublishUpgrade(ctx context.Context, upgrade *Upgrade) error {
-	if readTable(a, (*directory.Table).GetTargetFormat) < upgrade.FormatVersion {
+	if readTable(a, getTargetFormat) < upgrade.FormatVersion {
 		if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderFormat, Format: upgrade.FormatVersion}); err != nil {
 			return err
 		}
@@ -156,4 +156,8 @@ func findUnfinishedUpgrade(s *Survey) health.Finding {
 	count := countMatches(s.Groups, func(group *Group) bool { return group.HasMajority && group.FormatVersion < s.Status.FormatVersion })
 	return reportCount(count, "group", health.LevelWarning, "upgrade_unfinished",
 		"the format version is not yet raised in %s", "run 'custody upgrade finalize' again, which waits for them")
+}
+
+func getTargetFormat(table *directory.Table) protocol.FormatVersion {
+	return table.Orders.GetTargetFormat()
 }
