@@ -11,3 +11,4 @@
 - **Cost:** One status request for each peer if three are away. A thief keeps the access until the command is repeated with `--force`.
 - **Test:** `TestRevokeOfAnAdministratorWaitsForOrdersBeyondASplit`, `TestRevokeBesideAnEarlierReleaseVoidsNoOrderWithoutForce`.
 - **Regression:** Another tester showed that a bootstrap member that had never started counted as an earlier release, so a confirmed alert became void without `--force`. Such a record no longer counts: `TestUnstartedPeerIsNoEarlierRelease`.
+- **Removed:** That message and its two tests went when `71a83a0` could no longer run beside later releases.

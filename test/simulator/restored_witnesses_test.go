@@ -386,7 +386,7 @@ func TestRecoveryOfRestoredWitnessesAdoptsTheStoresThatTheyLack(t *testing.T) {
 	}
 }
 
-// A caller of an earlier release believes any majority of reports without a conflict.
+// A caller that does not know the route believes any majority of reports without a conflict.
 func TestRestoredFollowerReportsAKnownRouteAsAConflict(t *testing.T) {
 	t.Parallel()
 	size := restoreShape

@@ -3,6 +3,8 @@ package release
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -73,4 +75,26 @@ func TestHalfOfThePeersRunThePreviousRelease(t *testing.T) {
 	c.PauseRotation()
 	c.WaitForSingleCopies(len(documents))
 	c.WaitUntil("the replicas are equal", func(ctx context.Context) error { return compareReplicas(ctx, c, c.GetWitnesses(0), objects) })
+}
+
+// Such a holder asks every group about its unlabelled bytes, which the two releases do with different messages.
+func TestHolderBecomesSafeAfterAPowerFailureBesideWitnessesOfTheOtherRelease(t *testing.T) {
+	t.Parallel()
+	binaryPath := harness.BuildPreviousRelease(t)
+	for name, binaries := range map[string]struct{ witness, holder string }{"upgraded holder": {witness: binaryPath}, "upgraded witnesses": {holder: binaryPath}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1, InitBinary: binaryPath, PausesRotation: true})
+			restartWithBinary(c, binaries.witness, c.GetWitnesses(0)...)
+			restartWithBinary(c, binaries.holder, harness.ListNonWitnesses(c)...)
+			documents := harness.StoreGeneratedDocuments(c, 20)
+			holder, _ := harness.FindLargestHolder(c, documents)
+			c.CutPower(holder)
+			testassert.RequireNoError(t, os.Remove(filepath.Join(filepath.Dir(harness.GetLabelsPath(holder)), "checksum")))
+			c.StartPeer(holder)
+			harness.RunOnPeerDirectory(c, holder, "danger", "--wait").ExpectExitCode(0)
+			harness.ExpectEmptyDisk(t, holder)
+			c.ExpectDocuments(documents)
+		})
+	}
 }
