@@ -36,6 +36,9 @@ A group whose witnesses all run `c229af4` has nobody to replace them, and holder
 | An alert | It evacuates without pacing, removes witnesses before they have successors, and tells the volunteer of danger. |
 | A drain order with an appended field | Chosen. `c229af4` ignores the field and drains the peers, which changes nothing durable on them. Later releases ignore the order, so an upgrade ends it. |
 
+At first the leader refused every such handoff. One of 60 simulator seeds then blocked a leaving holder for good: it preferred each outdated peer to the only upgraded one, and an outdated peer accepts offers.
+An evacuation is therefore exempt. A rotation can still be blocked that way, until a repeated `finalize` names those peers.
+
 The cost is that `c229af4` calls such a peer "leaving", also after its upgrade. Its `doctor` prints no text that another peer can choose without also reporting a network fault.
 Its log does ask for an upgrade after a handshake with a higher wire version, so `finalize` makes one with each outdated peer.
 

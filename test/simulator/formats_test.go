@@ -190,24 +190,27 @@ func TestEveryWitnessWritesTheCommitOfTheRaise(t *testing.T) {
 	})
 }
 
-func TestLeaderRefusesAHandoffToAnOutdatedPeer(t *testing.T) {
+func TestLeaderRefusesAHandoffToAnOutdatedPeerExceptInAnEvacuation(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, baseShape, func(c *cluster) {
 		holder := c.getHolder(c.objects[0])
 		others := c.listHosts(func(h *host) bool { return h != holder && !c.isWitness(h, 0) })
-		c.downgradeHosts(others[1:]...)
+		c.downgradeHosts(others...)
 		// Like a peer of the base format, the holder does not know the target.
 		c.holdMessages(func(from, to *host, message protocol.Message) bool {
 			return to == holder && isGossip(from, to, message)
 		})
-		order := c.signOrder(formatOrder)
+		orders := []protocol.SignedOrder{c.signOrder(formatOrder), c.signOrder(protocol.Order{Kind: protocol.OrderSettings, Epoch: c.epoch})}
 		for _, h := range c.listHosts(func(h *host) bool { return h != holder }) {
-			h.saveOrder(order)
+			h.saveOrder(orders[0])
 		}
-		holder.setState(protocol.PeerLeaving)
-		c.waitForCondition(5*time.Minute, "the holder has handed the object on", func() bool { return c.getHolder(c.objects[0]) != holder })
-		c.assertTrue(!c.getHolder(c.objects[0]).isOutdated(), "an outdated peer has received the object")
-		for _, h := range others[1:] {
+		holder.saveOrder(orders[1])
+		c.RunFor(4 * c.epoch)
+		c.assertTrue(holder.node.Holder.GetStatus().FailedHandoffCount > 0, "the holder has attempted no handoff")
+		c.assertTrue(c.getHolder(c.objects[0]) == holder, "an outdated peer has received the object")
+		holder.setState(protocol.PeerDanger)
+		c.waitForCondition(time.Minute, "the holder has handed the object on", func() bool { return c.getHolder(c.objects[0]) != holder })
+		for _, h := range others {
 			h.restartWithFormat(protocol.NewestFormat)
 		}
 	})

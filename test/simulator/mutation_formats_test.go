@@ -22,6 +22,10 @@ var formatMutations = []mutation{
 		original: "if request.IsRescue ||", replacement: "if true ||",
 	},
 	{
+		name: "outdated receivers block an evacuation", file: "core/witness/upgrade.go", tests: "RefusesAHandoffToAnOutdatedPeer",
+		original: "IsEvacuating(sender) ||", replacement: "IsEvacuating(sender) && false ||",
+	},
+	{
 		name: "base group cannot log a fork", file: "core/witness/leader.go", tests: "BaseFormatRecordsAFork",
 		original: "command = protocol.ConvertCommandToBase(command)", replacement: "",
 	},

@@ -135,7 +135,7 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 	limit, handleResult := maxProposalCount, reply
 	switch request := command.(type) {
 	case *protocol.PrepareHandoff:
-		if err := l.checkReceiverFormat(request); err != nil {
+		if err := l.checkReceiverFormat(caller.ID, request); err != nil {
 			reply(err)
 			return
 		}

@@ -36,8 +36,9 @@ func (c leaderContext) isOutdated(member protocol.Member) bool {
 }
 
 // checkReceiverFormat refuses a handoff to an outdated peer, which only a sender that is outdated too, or that lacks the order, would choose.
-func (c leaderContext) checkReceiverFormat(request *protocol.PrepareHandoff) *protocol.Error {
-	if request.IsRescue || !c.isOutdated(protocol.Member{Peer: request.Receiver}) {
+// That sender keeps choosing the receivers that it prefers, so the refusal could block it for good. An evacuation or a rescue is therefore exempt.
+func (c leaderContext) checkReceiverFormat(sender protocol.PeerID, request *protocol.PrepareHandoff) *protocol.Error {
+	if request.IsRescue || c.table.Peers.IsEvacuating(sender) || !c.isOutdated(protocol.Member{Peer: request.Receiver}) {
 		return nil
 	}
 	return protocol.NewError(protocol.CodeIneligible, "receiver %s does not support format version %d: its volunteer must upgrade custody", request.Receiver, c.getRequiredFormat())
