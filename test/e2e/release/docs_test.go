@@ -1,9 +1,11 @@
 package release
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -58,5 +60,34 @@ func TestCodeMapListsEveryPackage(t *testing.T) {
 				t.Fatalf("%s does not list the package %s", codeMapPath, directory)
 			}
 		}
+	}
+}
+
+func TestPageOfKnownIssuesListsExactlyTheExpectedFailures(t *testing.T) {
+	root := os.DirFS(harness.RepositoryRoot)
+	page, err := fs.ReadFile(root, "docs/known-issues.md")
+	testassert.RequireNoError(t, err)
+	var listed, defined []string
+	for _, line := range regexp.MustCompile(`(?m)^Tests: (.*)$`).FindAllStringSubmatch(string(page), -1) {
+		listed = append(listed, regexp.MustCompile(`\w+`).FindAllString(line[1], -1)...)
+	}
+	testPattern := regexp.MustCompile(`(?m)^func TestKnownIssue(\w+)\(t \*testing\.T\)`)
+	testassert.RequireNoError(t, fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(root, path)
+		for _, match := range testPattern.FindAllStringSubmatch(string(source), -1) {
+			defined = append(defined, match[1])
+		}
+		return err
+	}))
+	for _, name := range slices.Concat(listed, defined) {
+		if isListed, isDefined := slices.Contains(listed, name), slices.Contains(defined, name); isListed != isDefined {
+			t.Errorf("TestKnownIssue%s: it is in docs/known-issues.md: %t; it exists: %t", name, isListed, isDefined)
+		}
+	}
+	if len(defined) == 0 {
+		t.Errorf("no test matches %s", testPattern)
 	}
 }
