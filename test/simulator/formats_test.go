@@ -11,6 +11,7 @@ import (
 
 	"custody/internal/core/recovery"
 	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
 )
 
 // baseShape has enough peers to replace every witness of its group.
@@ -337,5 +338,23 @@ func TestGroupOfTheBaseFormatRecordsAFork(t *testing.T) {
 		c.hostsByID[stored[0].GetHolder()].restartPeer()
 		c.RunFor(time.Minute)
 		c.assertCopiesExist(stored)
+	})
+}
+
+// The order arrives at any time of the random faults, or after them.
+func TestRaiseSeeds(t *testing.T) {
+	t.Parallel()
+	drawBaseShape := func(world *simnet.World) shape {
+		size := drawShape(world)
+		size.startsAtBaseFormat = true
+		return size
+	}
+	runSeeds(t, func(seed uint64) Result {
+		return runScenario(seed, getTraceOutput(), drawBaseShape, func(c *cluster) {
+			c.Schedule(c.DrawDuration(0, 90*time.Second), func() { c.issueOrder(formatOrder) })
+			runRandomFaults(c)
+			c.issueOrder(formatOrder) // The first one may have been lost with its peer.
+			c.waitForRaise()
+		})
 	})
 }
