@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"reflect"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -19,6 +20,8 @@ type Envelope struct {
 	Call    uint64 // Matches a reply to its call. Zero for a message that has no reply.
 	IsReply bool
 	Body    Payload
+	// Timeout is zero, or the time for which the caller waits. It is not transmitted, and lets the transport abandon a dial.
+	Timeout time.Duration `msg:"-"`
 }
 
 // Ping asks for the reply Done.

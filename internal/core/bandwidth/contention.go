@@ -12,9 +12,9 @@ import (
 const (
 	// exemptionLifetime bounds the harm of a referenceRate that was taken while served bytes still left the kernel's buffers.
 	exemptionLifetime = 20 * time.Second
-	// An exemption ends when the handoffs deliver less than minReferenceShare of referenceRate in two windows in a row.
+	// An exemption ends when the handoffs deliver less than minReferenceShare of referenceRate in two windows in a row. One loss causes no deeper drop.
 	minReferenceShare = 0.7
-	// Reads below negligibleShare of the delivery rate do not compete with the handoffs.
+	// Reads below negligibleShare of the delivery rate do not compete with the handoffs: their effect is within the error of a window.
 	negligibleShare = 0.1
 )
 
@@ -46,7 +46,8 @@ func (c *contention) recordWindow(now reactor.Instant, deliveryRate, servedRate,
 	switch {
 	case c.exemptUntil == 0 || isUplinkFull:
 		isSteady := min(deliveryRate, c.referenceRate) > minReferenceShare*max(deliveryRate, c.referenceRate)
-		if c.exemptUntil = 0; now >= c.yieldsUntil && isSteady && !isUplinkFull {
+		c.exemptUntil = 0
+		if now >= c.yieldsUntil && isSteady && !isUplinkFull {
 			c.exemptUntil = now + exemptionLifetime
 		}
 		c.referenceRate = deliveryRate

@@ -19,6 +19,8 @@ const (
 	minProvisionalLimit = 8 << 20
 	// A measurement sends trialSize bytes to each of paddingStreamCount peers. Only if the network limits one of
 	// those streams, or has done so before, does it go on, for measurementDuration or protocol.MaxPaddingSize bytes in all.
+	// Several streams keep one slow receiver from passing for the uplink. trialSize is just beyond slow start, so an unlimited link pays little.
+	// trialTimeout allows for handshakes on a slow link, and measurementDuration gives 30 samples, of which the second half counts.
 	paddingStreamCount  = 4
 	trialSize           = 256 << 10
 	measurementDuration = 3 * time.Second
@@ -32,11 +34,13 @@ const (
 	// Any rate limit keeps the kernel's queue short, so that little padding follows the end of a measurement.
 	maxPaddingRate = 10e9 / 8
 	// A result within unchangedShare of the previous one confirms it, and is valid for estimateLifetime.
+	// Household traffic causes smaller differences, and a link's plan seldom changes.
 	unchangedShare   = 0.8
 	estimateLifetime = time.Hour
 	// A rate below an earlier one needs confirmationCount confirmations, because its cause may end.
 	confirmationCount = 8
-	// The acknowledgements of a large store use the uplink for about storeDuration.
+	// The acknowledgements of a large store use the uplink for about storeDuration, and would lower a result.
+	// A measurement waits for stores for at most maxRenewalDelay, so that an import cannot postpone it for ever.
 	storeDuration   = 5 * time.Second
 	maxRenewalDelay = time.Minute
 )
@@ -164,7 +168,8 @@ func (e *estimator) recordResult(result Estimate) {
 	e.running = nil
 	e.repeatCount++
 	wasSettled := e.isSettled
-	if e.isSettled = false; result.IsMeasured {
+	e.isSettled = false
+	if result.IsMeasured {
 		previous, rate := getRateOrInfinity(e.Uplink), getRateOrInfinity(result.Uplink)
 		isChanged := min(previous, rate) < unchangedShare*max(previous, rate)
 		if isChanged && (wasSettled || !e.IsMeasured) {
@@ -173,7 +178,8 @@ func (e *estimator) recordResult(result Estimate) {
 			// Most disturbances lower a result.
 			result.Uplink = max(result.Uplink, (result.Uplink+3*e.Uplink)/4)
 		}
-		if e.Estimate = result; rate > e.usualRate || e.repeatCount >= confirmationCount {
+		e.Estimate = result
+		if rate > e.usualRate || e.repeatCount >= confirmationCount {
 			e.usualRate = rate
 		}
 		e.isSettled = !isChanged && rate >= unchangedShare*e.usualRate || e.repeatCount >= confirmationCount
@@ -215,7 +221,8 @@ func (m *measurement) sendPadding(size int64) {
 	// Running handoffs have no rate limit meanwhile, and replace some of the padding.
 	count := max(paddingStreamCount-len(m.link.listStreaming())/2, paddingStreamCount/2)
 	streams := m.link.config.SendPadding(count, size, func(err error) {
-		if m.pendingCount--; err == nil {
+		m.pendingCount--
+		if err == nil {
 			m.successCount++
 		}
 		if m.pendingCount == 0 && m.timer.IsRunning() {
@@ -233,7 +240,8 @@ func (m *measurement) takeSample() {
 	l.meter.hasPadding = true
 	l.pollTransfers()
 	for index := range m.streams {
-		if l.pollStream(&m.streams[index]); m.streams[index].isNetworkLimited {
+		l.pollStream(&m.streams[index])
+		if m.streams[index].isNetworkLimited {
 			limitedCount++
 		}
 		if m.streams[index].isNetworkLimited || m.streams[index].sentBytes > 0 {

@@ -23,8 +23,8 @@ func (constantRateStream) Cancel()       {}
 
 type idleShaper struct{}
 
-func (idleShaper) SetCeiling(int64)          {}
-func (idleShaper) GetByteCounts() ByteCounts { return ByteCounts{} }
+func (idleShaper) SetCeiling(rate int64) int64 { return rate }
+func (idleShaper) GetByteCounts() ByteCounts   { return ByteCounts{} }
 
 func TestMeasurementIgnoresStreamsThatAreStillConnecting(t *testing.T) {
 	const streamRate, connectedCount = 8000, 3

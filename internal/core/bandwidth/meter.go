@@ -9,14 +9,17 @@ import (
 )
 
 const (
-	// windowDuration is the shortest time over which a rate is taken.
+	// windowDuration is the shortest time over which a rate is taken. Bursts of acknowledgements distort a shorter one.
 	windowDuration = 2 * time.Second
-	peakHalfLife   = 20 * time.Minute
-	relayHalfLife  = 4 * time.Second
-	// The uplink is measured again after the network has held most streams, and their sum, below slowShare of the expected rate for slowDuration.
+	// A peak lasts for two default epochs, so that it outlives the pauses between a small holder's handoffs.
+	peakHalfLife = 20 * time.Minute
+	// The relayed rate follows within two windows, because it is subtracted from the uplink.
+	relayHalfLife = 2 * windowDuration
+	// The uplink is measured again after the network has held most streams, and their sum, below slowShare of the expected rate for
+	// slowDuration. One lost packet lowers a TCP flow to 0.7 of its rate for less time.
 	slowShare    = 0.6
-	slowDuration = 4 * time.Second
-	// The link counts as congested for congestionLifetime after a late or evacuating stream has waited for the network.
+	slowDuration = 2 * windowDuration
+	// The link counts as congested for congestionLifetime after a late or evacuating stream has waited for the network, which bridges the setup of the next.
 	congestionLifetime = 10 * time.Second
 )
 
@@ -73,7 +76,8 @@ func (l *Link) checkEstimate() {
 		}
 	}
 	uplink := float64(l.GetUplink())
-	if l.meter.slowTickCount++; slowCount <= otherCount || uplink > 0 && l.meter.sendRate >= slowShare*uplink {
+	l.meter.slowTickCount++
+	if slowCount <= otherCount || uplink > 0 && l.meter.sendRate >= slowShare*uplink {
 		l.meter.slowTickCount = 0
 	}
 	if l.meter.isSlow() {

@@ -14,7 +14,7 @@ type idleHost struct{}
 
 func (idleHost) GetMonotonicTime() reactor.Instant { return 0 }
 func (idleHost) GetWallTime() protocol.Timestamp   { return 0 }
-func (idleHost) SetCeiling(int64)                  {}
+func (idleHost) SetCeiling(rate int64) int64       { return rate }
 func (idleHost) GetByteCounts() ByteCounts         { return ByteCounts{} }
 
 func TestWaveOfDeadlinesFitsAHomeLinkThatWasMeasuredAsUnlimited(t *testing.T) {

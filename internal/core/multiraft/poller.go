@@ -13,6 +13,7 @@ const (
 	// pollInterval is the pause between two polls, and so the delay with which a waiting replica notices a voter's return.
 	pollInterval = time.Second
 	// pollTimeout allows for a handshake on a slow link. A silent voter prolongs each poll by this much.
+	// It grows with the slowdown, or the repeated polls of many replicas would keep a slow uplink too full for any to end in time.
 	pollTimeout = 3 * time.Second
 )
 
@@ -121,7 +122,7 @@ func (p *poller) sendPoll(round *pollRound, peer protocol.PeerID) {
 	if r.getPhase() == restart.PhaseChecking && len(r.check.ListAwaitedPeers()) > 0 {
 		query.WaitingBoot = r.boot
 	}
-	reactor.Call(p.reactor, peer, query, pollTimeout, func(answer *protocol.ReplicaState, err error) {
+	reactor.Call(p.reactor, peer, query, p.reactor.ScaleTimeout(pollTimeout), func(answer *protocol.ReplicaState, err error) {
 		round.pendingCount--
 		// An answer that arrives after its round is still evidence.
 		if err == nil && !r.isDeleted {
@@ -168,7 +169,7 @@ func (p *poller) evaluateRound(round *pollRound) {
 	case restart.ActionResume:
 		r.resumeRaft(decision)
 	case restart.ActionPollAgain:
-		p.scheduleRound(pollInterval)
+		p.scheduleRound(p.reactor.ScaleTimeout(pollInterval))
 	}
 	r.saveWatermark()
 }

@@ -60,7 +60,7 @@ func Call[Reply protocol.Message](
 		callback:   handleReply,
 		timer:      r.RunAfter(timeout, func() { r.expireCall(id, timeout) }),
 	}
-	r.sendEnvelope(peer, protocol.Envelope{Call: id, Body: protocol.Payload{Message: request}})
+	r.sendEnvelope(peer, protocol.Envelope{Call: id, Body: protocol.Payload{Message: request}, Timeout: timeout})
 }
 
 // CallInBackground is Call for a request that nothing waits for. Its timeout does not make the peer

@@ -5,10 +5,6 @@ import (
 	"time"
 )
 
-// retransmissionTimeout fails a connection whose bytes stay unacknowledged. TCP retransmits after
-// about 0.2, 0.6, 1.4, 3 and 6.2 s, so no more than 3 s pass between attempts to reach a peer.
-const retransmissionTimeout = 6 * time.Second
-
 // connection is an authenticated connection of any channel.
 type connection struct {
 	endpoint       *Endpoint

@@ -11,7 +11,7 @@ const (
 	// controlReadSize is the plaintext read buffer of a control connection. The envelopes in it form one event.
 	controlReadSize = 1 << 10
 	// drainTimeout bounds each of the two waits of a graceful close: for replies, and for the remote frameGoAway.
-	drainTimeout = 30 * time.Second
+	drainTimeout = MaxReplyDelay
 )
 
 // controlConnection carries envelopes. It has one goroutine, which reads.

@@ -106,7 +106,7 @@ func (e *Endpoint) connectInParallel(ctx context.Context, family Family, listAdd
 		var attempts []attempt[net.Conn]
 		for _, address := range listAddresses() {
 			attempts = append(attempts, func(ctx context.Context) (net.Conn, error) {
-				return e.newDialer(address).DialContext(ctx, string(family), address)
+				return e.traffic.dialTCP(ctx, e.newDialer(address), family, address)
 			})
 		}
 		if len(attempts) == 0 {

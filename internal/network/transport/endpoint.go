@@ -37,7 +37,7 @@ type Options struct {
 	NextPathDelay time.Duration
 	// IgnoresExpiry treats the expired certificates of others as valid. It is only for the process that renews them.
 	IgnoresExpiry bool
-	// Shaper, if not nil, limits the rates of data connections.
+	// Shaper, if not nil, limits the rate of everything that the Endpoint sends, as the network interface counts it.
 	Shaper *Shaper
 }
 
@@ -46,9 +46,9 @@ func (o Options) applyDefaults() Options {
 	o.MaxInboundCount = cmp.Or(o.MaxInboundCount, 4096)
 	o.MaxHandshakeCount = cmp.Or(o.MaxHandshakeCount, 512)
 	o.MaxPendingCount = cmp.Or(o.MaxPendingCount, 1024)
-	o.IdleTimeout = cmp.Or(o.IdleTimeout, 60*time.Second)
+	o.IdleTimeout = cmp.Or(o.IdleTimeout, DefaultIdleTimeout)
 	o.MinIdlePeriod = cmp.Or(o.MinIdlePeriod, time.Second)
-	o.DialTimeout = cmp.Or(o.DialTimeout, 10*time.Second)
+	o.DialTimeout = cmp.Or(o.DialTimeout, DefaultDialTimeout)
 	o.StallTimeout = cmp.Or(o.StallTimeout, 30*time.Second)
 	o.NextPathDelay = cmp.Or(o.NextPathDelay, 1500*time.Millisecond)
 	return o
@@ -82,7 +82,7 @@ type Endpoint struct {
 	lifetime   context.Context // Ends at Close.
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	traffic    trafficCounters
+	traffic    trafficMeter
 	// Separate semaphores let this peer dial during a burst of inbound handshakes.
 	inboundSlots, outboundSlots slotSemaphore
 	versionWarnings             rate.Sometimes
@@ -121,6 +121,7 @@ func New(config Config) *Endpoint {
 	lifetime, cancel := context.WithCancel(context.Background())
 	return &Endpoint{
 		config:          config,
+		traffic:         trafficMeter{shaper: config.Shaper},
 		lifetime:        lifetime,
 		cancel:          cancel,
 		inboundSlots:    newSlotSemaphore(),

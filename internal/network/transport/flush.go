@@ -7,7 +7,7 @@ import "time"
 const controlRecordSize = 4 << 10
 
 // Flush transmits the queued envelopes, with one system call for each connection. It never waits for the
-// network: the caller's goroutine writes what the kernel accepts, and a temporary goroutine writes the rest.
+// network: the caller's goroutine writes what the kernel and the upload limit accept, and a temporary goroutine writes the rest.
 func (e *Endpoint) Flush() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -36,7 +36,7 @@ func (c *controlConnection) flushWithoutBlockingLocked() {
 	frames.releaseBuffer()
 	var unwritten []byte
 	if err == nil {
-		unwritten = records.bytes[c.socket.writeAvailable(records.bytes):]
+		unwritten = records.bytes[c.socket.writeWithoutBlocking(records.bytes):]
 	}
 	e.mutex.Lock()
 	if err == nil && (len(unwritten) > 0 || !c.queue.isEmpty()) {

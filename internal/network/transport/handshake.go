@@ -18,7 +18,7 @@ import (
 // address, which must not be empty, names the route in errors and in the idle pool. After an error conn is closed.
 func (e *Endpoint) initiateHandshake(ctx context.Context, conn net.Conn, target identity.Target, address string) (*connection, error) {
 	s := newSocket(conn, &e.traffic)
-	s.setRetransmissionTimeout(retransmissionTimeout)
+	s.setRetransmissionTimeout(RetransmissionTimeout)
 	s.defersLastFlight = target.Channel == identity.ChannelControl || target.Channel == identity.ChannelData
 	target.Announcement = getAnnouncement(ctx, target.Peer)
 	acceptsRevoked := target.AcceptsRestricted
@@ -37,6 +37,10 @@ func (e *Endpoint) initiateHandshake(ctx context.Context, conn net.Conn, target 
 // acceptHandshake runs the TLS server on s, and registers an inbound connection. After an error s is closed.
 func (e *Endpoint) acceptHandshake(ctx context.Context, s *socket, hello identity.Hello) (*connection, error) {
 	e.reportAnnouncement(hello.Announcement)
+	if hello.Channel == identity.ChannelData {
+		s.meter.setClass(classDataHandshake)
+		defer s.meter.setClass(classControl)
+	}
 	c := &connection{endpoint: e, socket: s, tls: e.config.Identity.NewServer(s, hello)}
 	if err := c.completeHandshake(ctx, e.inboundSlots, true); err != nil {
 		s.Close()

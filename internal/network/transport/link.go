@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"custody/internal/access/identity"
-	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
@@ -16,15 +15,13 @@ const (
 	retainedKeepAliveDelay = 90 * time.Second
 )
 
-var redialBackoff = reactor.Backoff{Min: 50 * time.Millisecond, Max: time.Second}
-
 // link is the control path to one peer.
 type link struct {
 	current    *controlConnection // Carries new requests. Nil if there is no connection.
 	queue      sendQueue          // Envelopes that wait for a connection.
 	isDialling bool
 	failure    dialFailure
-	offers     []protocol.Envelope // Those that need a data connection. The first is being sent.
+	offers     []queuedOffer // Those that need a data connection. The first is being sent.
 }
 
 // dialFailure is the backoff state after a failed dial.
@@ -38,7 +35,7 @@ type dialFailure struct {
 }
 
 func (l *link) isUnused(now time.Time) bool {
-	return l.current == nil && !l.isDialling && len(l.offers) == 0 && now.Sub(l.failure.retryAt) > redialBackoff.Max
+	return l.current == nil && !l.isDialling && len(l.offers) == 0 && now.Sub(l.failure.retryAt) > RedialBackoff.Max
 }
 
 // provesDirectPath reports whether an answer on the link would show that a handoff can connect too.
@@ -51,7 +48,7 @@ func (l *link) provesDirectPath() bool {
 func (e *Endpoint) Send(peer protocol.PeerID, envelope protocol.Envelope) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if l := e.getLinkLocked(peer); !l.provesDirectPath() && isHandoffOffer(envelope.Body.Message) {
+	if l := e.getLinkLocked(peer); !l.provesDirectPath() && IsHandoffOffer(envelope.Body.Message) {
 		e.queueOfferLocked(peer, l, envelope)
 	} else {
 		e.sendOnLinkLocked(peer, l, envelope)
@@ -66,7 +63,7 @@ func (e *Endpoint) IsConnected(peer protocol.PeerID) bool {
 }
 
 // RetainConnection implements reactor.Network. A Ping without a reply keeps the connection in the tables of routers.
-// TCP keepalive cannot serve: retransmissionTimeout would close the connection after one lost probe.
+// TCP keepalive cannot serve: RetransmissionTimeout would close the connection after one lost probe.
 func (e *Endpoint) RetainConnection(peer protocol.PeerID) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -99,7 +96,7 @@ func (e *Endpoint) sendOnLinkLocked(peer protocol.PeerID, l *link, envelope prot
 }
 
 // checkSpliceLocked runs before envelope is sent. It drains c if nothing has arrived for StallTimeout after a Ping call.
-// retransmissionTimeout cannot detect the failure of the remote leg, because the relay acknowledges the bytes.
+// RetransmissionTimeout cannot detect the failure of the remote leg, because the relay acknowledges the bytes.
 func (c *controlConnection) checkSpliceLocked(envelope protocol.Envelope) {
 	if c.unansweredPingAt.IsZero() {
 		if _, isPing := envelope.Body.Message.(*protocol.Ping); isPing && envelope.Call != 0 {
@@ -132,7 +129,7 @@ func (e *Endpoint) connectLink(ctx context.Context, peer protocol.PeerID, l *lin
 			return
 		}
 		failure.cause, failure.lackedRelay = err, lacksRelay
-		failure.retryAt = time.Now().Add(redialBackoff.GetDelay(failure.count))
+		failure.retryAt = time.Now().Add(RedialBackoff.GetDelay(failure.count))
 		failure.count++
 	}
 	e.mutex.Lock()

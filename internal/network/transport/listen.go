@@ -108,7 +108,7 @@ func (e *Endpoint) serveSocket(s *socket) error {
 func (e *Endpoint) serveChannelLocked(c *connection, channel identity.Channel) {
 	switch channel {
 	case identity.ChannelControl:
-		c.socket.setRetransmissionTimeout(retransmissionTimeout)
+		c.socket.setRetransmissionTimeout(RetransmissionTimeout)
 		startControlLocked(c)
 	case identity.ChannelData:
 		c.socket.limitUnsentBytes(defaultUnsentSize)

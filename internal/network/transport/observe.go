@@ -54,9 +54,9 @@ func (e *Endpoint) Probe(ctx context.Context, peer protocol.PeerID, address stri
 
 // ProbePort checks that any program accepts a TCP connection to address.
 func (e *Endpoint) ProbePort(ctx context.Context, address string) error {
-	conn, err := e.newDialer(address).DialContext(ctx, string(FamilyAny), address)
+	conn, err := e.traffic.dialTCP(ctx, e.newDialer(address), FamilyAny, address)
 	if err == nil {
-		conn.Close()
+		newSocket(conn, &e.traffic).Close()
 	}
 	return err
 }

@@ -1,6 +1,9 @@
 package transport
 
 import (
+	"errors"
+	"io"
+	"os"
 	"testing"
 	"time"
 
@@ -63,12 +66,27 @@ func TestOfferWithoutAReplyReleasesItsConnection(t *testing.T) {
 	sendReply()
 }
 
-func TestOfferIgnoresTheUploadLimit(t *testing.T) {
-	archive, exhausted := newTestArchive(t), Options{Shaper: NewShaper()}
-	exhausted.Shaper.SetRate(1)
-	exhausted.Shaper.limiter.ReserveN(time.Now(), burstChunkCount*minChunkSize)
-	archive.startPeer(2, exhausted)
-	expectOfferReply(t, archive.startPeer(1, exhausted), 2)
+func TestDialEndsWithItsOffer(t *testing.T) {
+	archive := newTestArchive(t)
+	sender := archive.startPeer(1, Options{DialTimeout: 2 * testTimeout})
+	// The listener accepts connections and answers no handshake, like a peer without processor time.
+	listener := testassert.RequireValue(Listen("127.0.0.1:0"))
+	defer listener.Close()
+	archive.addresses.Store(protocol.PeerID(2), listener.Addr().String())
+	for call, timeout := range []time.Duration{200 * time.Millisecond, 100 * time.Millisecond, 2 * testTimeout} {
+		sender.Send(2, protocol.Envelope{Call: uint64(call + 1), Body: protocol.Payload{Message: &protocol.Offer{}}, Timeout: timeout})
+	}
+	receiver := archive.createEndpoint(2, protocol.RolePeer, Options{})
+	first := testassert.RequireValue(listener.Accept())
+	defer first.Close()
+	testassert.RequireNoError(t, first.SetDeadline(time.Now().Add(testTimeout)))
+	if _, err := io.Copy(io.Discard, first); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("the dial of the first offer still runs after %s", testTimeout)
+	}
+	receiver.Serve(listener, echoStream)
+	if reply := receiveValue(t, sender.arrivals); reply.Call != 3 || len(sender.disconnects) > 0 {
+		t.Errorf("call %d is answered after %d disconnects, expected call 3 after none", reply.Call, len(sender.disconnects))
+	}
 }
 
 func TestOfferToAStoppedPeerReportsADisconnect(t *testing.T) {

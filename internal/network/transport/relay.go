@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -207,15 +206,15 @@ func (c *connection) prepareForSplice() {
 
 // spliceConnections forwards both directions until one has ended and the other has had time for its last bytes.
 func (e *Endpoint) spliceConnections(first, second *connection) {
-	ctx, cancel := context.WithCancel(e.lifetime)
-	defer cancel()
 	for _, c := range []*connection{first, second} {
 		c.prepareForSplice()
+		c.socket.meter.setClass(classBulk)
+		c.socket.writeTimeout = 2 * e.config.StallTimeout
 		defer func() { _ = c.close(errClosed) }()
 	}
 	ended := make(chan struct{}, 2)
-	go e.forwardBytes(ctx, first, second, ended)
-	go e.forwardBytes(ctx, second, first, ended)
+	go e.forwardBytes(first, second, ended)
+	go e.forwardBytes(second, first, ended)
 	<-ended
 	select {
 	case <-ended:
@@ -223,7 +222,7 @@ func (e *Endpoint) spliceConnections(first, second *connection) {
 	}
 }
 
-func (e *Endpoint) forwardBytes(ctx context.Context, source, destination *connection, ended chan<- struct{}) {
+func (e *Endpoint) forwardBytes(source, destination *connection, ended chan<- struct{}) {
 	err := destination.transmitMessage(&protocol.Done{})
 	for chunk := make([]byte, maxRecordSize); err == nil; {
 		length, _ := source.tls.Read(chunk) // crypto/tls returns an error again, without bytes.
@@ -231,10 +230,6 @@ func (e *Endpoint) forwardBytes(ctx context.Context, source, destination *connec
 			break
 		}
 		e.traffic.relayedByteCount.Add(uint64(length))
-		if e.config.Shaper.waitForBytes(ctx, length) != nil {
-			break
-		}
-		_ = destination.socket.SetWriteDeadline(time.Now().Add(2 * e.config.StallTimeout)) // If the socket is closed, the write fails too.
 		err = destination.transmitBytes(chunk[:length], maxRecordSize)
 	}
 	_ = destination.socket.closeWrite()
@@ -247,7 +242,8 @@ func serveIntroduce(stream *Stream, request *protocol.Introduce) {
 	if err := stream.endpoint.passIntroduction(stream.remote.ID, request); err != nil {
 		reply = protocol.ConvertError(err)
 	}
-	if stream.shaper = nil; stream.WriteMessage(reply) == nil {
+	stream.class = classControl
+	if stream.WriteMessage(reply) == nil {
 		stream.Release()
 	}
 }

@@ -29,7 +29,7 @@ func (e *Endpoint) connectByReversal(ctx context.Context, target identity.Target
 	if c.remote.IsRestricted() && !target.AcceptsRestricted {
 		return nil, c.close(protocol.NewError(protocol.CodeUnreachable, "the certificate of %s is %s", target.Peer, c.remote.Standing))
 	}
-	c.socket.setRetransmissionTimeout(retransmissionTimeout)
+	c.socket.setRetransmissionTimeout(RetransmissionTimeout)
 	if err := c.transmitBytes([]byte{byte(target.Channel)}, maxRecordSize); err != nil {
 		return nil, c.close(err)
 	}

@@ -4,9 +4,6 @@ import (
 	"custody/internal/protocol"
 )
 
-// maxQueueSize is the number of queued bytes from which further envelopes to one destination are dropped.
-const maxQueueSize = 2 * protocol.MaxMessageSize
-
 // sendQueue holds encoded frames.
 type sendQueue struct {
 	frames *buffer // Nil while the queue is empty.
@@ -17,7 +14,7 @@ type sendQueue struct {
 // enqueueLocked encodes the envelope into the queue, or drops it.
 func (e *Endpoint) enqueueLocked(queue *sendQueue, envelope protocol.Envelope) {
 	frames := queue.getFrames()
-	if len(frames.bytes) >= maxQueueSize {
+	if len(frames.bytes) >= e.config.Shaper.getMaxQueueSize() {
 		e.statistics.DroppedCount++
 		return
 	}

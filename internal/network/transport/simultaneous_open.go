@@ -57,7 +57,7 @@ func (e *Endpoint) openSimultaneously(ctx context.Context, peer protocol.PeerID,
 	defer cancel()
 	dialer := net.Dialer{KeepAlive: -1, Control: e.applySegmentLimit, LocalAddr: &net.TCPAddr{Port: int(port)}}
 	for {
-		conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(host, strconv.Itoa(int(port))))
+		conn, err := e.traffic.dialTCP(ctx, &dialer, FamilyAny, net.JoinHostPort(host, strconv.Itoa(int(port))))
 		if err == nil || concurrency.SleepFor(ctx, refusedSYNDelay) != nil {
 			return conn, err
 		}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -22,11 +23,13 @@ const (
 // record at a time; socket turns many records into one system call.
 type socket struct {
 	net.Conn
-	raw     syscall.RawConn // Nil unless Conn is a *net.TCPConn.
-	options syscall.RawConn // Takes the TCP options: raw, or that of the carrier of a tunnel.
-	traffic *trafficCounters
+	raw      syscall.RawConn  // Nil unless Conn is a *net.TCPConn.
+	options  syscall.RawConn  // Takes the TCP options: raw, or that of the carrier of a tunnel.
+	meter    *connectionMeter // A tunnel shares that of its carrier.
+	isTunnel bool             // Its carrier meters the bytes.
 	// stallTimeout bounds each wait for the network. Zero leaves the deadlines unchanged.
 	stallTimeout time.Duration
+	writeTimeout time.Duration // Unless zero, it replaces stallTimeout for writes.
 
 	input  *buffer
 	unread []byte // The part of input that Read has not returned.
@@ -46,15 +49,14 @@ type socket struct {
 }
 
 // newSocket uses system calls directly if conn is a *net.TCPConn, and otherwise only the methods of net.Conn.
-func newSocket(conn net.Conn, traffic *trafficCounters) *socket {
-	s := &socket{Conn: conn, traffic: traffic}
-	switch conn := conn.(type) {
-	case *net.TCPConn:
-		s.raw, _ = conn.SyscallConn() // It fails only for a nil connection.
+func newSocket(conn net.Conn, traffic *trafficMeter) *socket {
+	if t, isTunnel := conn.(*tunnel); isTunnel {
+		return &socket{Conn: conn, options: t.carrier.socket.options, meter: t.carrier.socket.meter, isTunnel: true}
+	}
+	s := &socket{Conn: conn, meter: traffic.addConnection(conn)}
+	if tcp, isTCP := conn.(*net.TCPConn); isTCP {
+		s.raw, _ = tcp.SyscallConn() // It fails only for a nil connection.
 		s.options = s.raw
-	case *tunnel:
-		s.options = conn.carrier.socket.options
-		s.traffic = new(trafficCounters) // Its carrier counts the bytes.
 	}
 	return s
 }
@@ -76,11 +78,13 @@ func (s *socket) Read(destination []byte) (int, error) {
 	if len(s.unread) == 0 {
 		s.handshakeSlots.releaseSlot()
 		input, err := s.receiveInput()
+		if err == nil && !s.isTunnel {
+			s.meter.recordInput(len(input.bytes))
+		}
 		s.handshakeSlots.acquireSlot()
 		if err != nil {
 			return 0, err
 		}
-		s.traffic.receivedByteCount.Add(uint64(len(input.bytes)))
 		s.input, s.unread = input, input.bytes
 		if s.defersLastFlight {
 			s.defersLastFlight, s.isBuffered = false, true
@@ -117,21 +121,55 @@ func (s *socket) takeOutput() *buffer {
 	return output
 }
 
-// writeAll blocks until the kernel has accepted all bytes, or none for stallTimeout.
+// writeWithoutBlocking returns how many bytes both the upload limit and the kernel accept at once.
+func (s *socket) writeWithoutBlocking(bytes []byte) int {
+	return s.meter.writeIfAllowed(len(bytes), func() int { return s.writeAvailable(bytes) })
+}
+
+// writeAll blocks until the upload limit and the kernel have accepted all bytes, or the kernel none for stallTimeout.
 func (s *socket) writeAll(bytes []byte) error {
-	bytes = bytes[s.writeAvailable(bytes):]
+	if s.isTunnel {
+		_, err := s.writeChunk(bytes)
+		return err
+	}
 	for len(bytes) > 0 {
-		if s.stallTimeout > 0 {
-			_ = s.SetWriteDeadline(time.Now().Add(s.stallTimeout)) // If the socket is closed, the write fails too.
+		// Connections take turns. Two chunks leave room for the TLS framing of a stream's chunk.
+		chunk := s.meter.shaper.limitChunk(bytes, 2)
+		if err := s.waitForOutput(len(chunk)); err != nil {
+			return err
 		}
-		count, err := s.Conn.Write(bytes)
-		s.traffic.sentByteCount.Add(uint64(count))
-		if err != nil && (count == 0 || !errors.Is(err, os.ErrDeadlineExceeded)) {
+		count, err := s.writeChunk(chunk)
+		s.meter.recordOutput(count)
+		if err != nil {
 			return err
 		}
 		bytes = bytes[count:]
 	}
 	return nil
+}
+
+func (s *socket) waitForOutput(byteCount int) error {
+	if !s.meter.shaper.isLimited() {
+		return nil
+	}
+	s.handshakeSlots.releaseSlot()
+	defer s.handshakeSlots.acquireSlot()
+	return s.meter.waitForOutput(byteCount)
+}
+
+func (s *socket) writeChunk(chunk []byte) (int, error) {
+	written := s.writeAvailable(chunk)
+	for written < len(chunk) {
+		if timeout := cmp.Or(s.writeTimeout, s.stallTimeout); timeout > 0 {
+			_ = s.SetWriteDeadline(time.Now().Add(timeout)) // If the socket is closed, the write fails too.
+		}
+		count, err := s.Conn.Write(chunk[written:])
+		written += count
+		if err != nil && (count == 0 || !errors.Is(err, os.ErrDeadlineExceeded)) {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 // enableKeepAlive keeps an idle connection in the tables of routers, and fails it if the remote side has vanished.
@@ -152,6 +190,7 @@ func (s *socket) Close() error {
 	if !s.isEstablished.Load() && s.hasLostOnlyFirstSegment() {
 		s.hasLostFirstSegment.Store(true)
 	}
+	s.meter.cancel()
 	return s.Conn.Close()
 }
 
@@ -166,6 +205,8 @@ func (s *socket) closeWrite() error {
 // is reached. Closing a socket with unread input resets it, which can destroy the last bytes sent.
 func (s *socket) discardInput() {
 	if s.closeWrite() == nil && s.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
-		_, _ = io.CopyN(io.Discard, s.Conn, lingerSize)
+		if count, _ := io.CopyN(io.Discard, s.Conn, lingerSize); !s.isTunnel {
+			s.meter.recordInput(int(count))
+		}
 	}
 }

@@ -59,7 +59,5 @@ func (s *socket) writeAvailable(bytes []byte) (count int) {
 		count, _ = writeDescriptor(int(descriptor), bytes)
 		return true
 	})
-	count = max(count, 0)
-	s.traffic.sentByteCount.Add(uint64(count))
-	return count
+	return max(count, 0)
 }

@@ -1,7 +1,5 @@
 package transport
 
-import "sync/atomic"
-
 // Statistics describes an Endpoint. All counts but the first two are cumulative.
 type Statistics struct {
 	InboundCount      int    // Open accepted connections.
@@ -12,15 +10,10 @@ type Statistics struct {
 	DroppedCount      uint64 // Envelopes that exceeded the size limit or met a full queue.
 	SentByteCount     uint64 // TCP payload, including TLS overhead.
 	ReceivedByteCount uint64
-	RelayedByteCount  uint64 // Forwarded for other peers.
-	ServedByteCount   uint64 // Sent by streams without a Pacer.
-}
-
-type trafficCounters struct {
-	servedByteCount   atomic.Uint64
-	sentByteCount     atomic.Uint64
-	receivedByteCount atomic.Uint64
-	relayedByteCount  atomic.Uint64
+	// WireSentByteCount and WireReceivedByteCount add an estimate of the headers and acknowledgements that the network interface counts.
+	WireSentByteCount, WireReceivedByteCount uint64
+	RelayedByteCount                         uint64 // Forwarded for other peers.
+	ServedByteCount                          uint64 // Sent by streams without a Pacer.
 }
 
 // GetStatistics returns the current counters.
@@ -30,6 +23,8 @@ func (e *Endpoint) GetStatistics() Statistics {
 	statistics := e.statistics
 	statistics.SentByteCount = e.traffic.sentByteCount.Load()
 	statistics.ReceivedByteCount = e.traffic.receivedByteCount.Load()
+	statistics.WireSentByteCount = e.traffic.wireSentByteCount.Load()
+	statistics.WireReceivedByteCount = e.traffic.wireReceivedByteCount.Load()
 	statistics.RelayedByteCount = e.traffic.relayedByteCount.Load()
 	statistics.ServedByteCount = e.traffic.servedByteCount.Load()
 	return statistics

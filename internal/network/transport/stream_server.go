@@ -27,7 +27,7 @@ func serveStreams(c *connection, handler StreamHandler) {
 		stream := newStream(c.endpoint.lifetime, c)
 		if denial != nil {
 			_ = stream.WriteMessage(denial) // The connection closes whatever the result.
-		} else if isHandoffOffer(request) {
+		} else if IsHandoffOffer(request) {
 			serveOffer(stream, request)
 		} else if introduce, isIntroduce := request.(*protocol.Introduce); isIntroduce {
 			serveIntroduce(stream, introduce)

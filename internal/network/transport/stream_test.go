@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"custody/internal/protocol"
 	"custody/test/testassert"
 )
@@ -122,23 +120,6 @@ func TestUnresponsivePeerEndsExchange(t *testing.T) {
 	if _, err := stream.ReadMessage(); !errors.Is(err, context.Canceled) {
 		t.Errorf("error is %v, expected the cancellation", err)
 	}
-}
-
-func TestUploadLimiterCountsEveryByte(t *testing.T) {
-	const size, burst = 300 << 10, 1 << 20
-	archive := newTestArchive(t)
-	archive.startPeer(1, Options{})
-	shaper := NewShaper()
-	shaper.SetRate(1)
-	limiter, start := rate.NewLimiter(1, burst), time.Now()
-	shaper.limiter = limiter
-	testassert.RequireCode(t, archive.createClient(Options{Shaper: shaper}).exchangeEcho(t, 1, size), protocol.CodeOK)
-	if usedCount := burst - limiter.Tokens() + time.Since(start).Seconds(); usedCount < size {
-		t.Errorf("the limiter counted %.0f bytes, expected at least %d", usedCount, size)
-	}
-	shaper.limiter = rate.NewLimiter(1e9, minChunkSize)
-	smallBurst := archive.createClient(Options{Shaper: shaper})
-	testassert.RequireCode(t, smallBurst.exchangeEcho(t, 1, size), protocol.CodeOK)
 }
 
 func FuzzReadFrame(f *testing.F) {

@@ -22,16 +22,16 @@ func TestOperatorIsToldTheShortestEpoch(t *testing.T) {
 	for _, peer := range cluster.GetPeers() {
 		harness.RestartWithArguments(cluster, peer, "--max-upload", "400kbit/s")
 	}
-	cluster.WaitForSurvey("every peer accepts, and the group answers", func(survey *admin.Survey) bool { return survey.Status.ShortestEpochSeconds == 48 })
+	cluster.WaitForSurvey("every peer accepts, and the group answers", func(survey *admin.Survey) bool { return survey.Status.ShortestEpochSeconds == 50 })
 
-	harness.ExpectOutputText(t, cluster.RunCommand("settings", "set", "epoch=20s").ExpectExitCode(0).Stderr, "the shortest that they can carry is 48s")
+	harness.ExpectOutputText(t, cluster.RunCommand("settings", "set", "epoch=20s").ExpectExitCode(0).Stderr, "the shortest that they can carry is 50s")
 	harness.ExpectOutputText(t, cluster.RunCommand("status", "--json").Stdout, "epoch_too_short")
-	if output := cluster.RunCommand("settings", "set", "epoch=48s").ExpectExitCode(0); output.Stderr != "" {
+	if output := cluster.RunCommand("settings", "set", "epoch=50s").ExpectExitCode(0); output.Stderr != "" {
 		t.Errorf("a sufficient epoch printed %q, expected no warning", output.Stderr)
 	}
 	for _, peer := range testcluster.ParseJSONLines[admin.Peer](cluster.RunCommand("peers", "--json").ExpectExitCode(0)) {
-		if peer.UplinkBitsPerSecond != 400_000 {
-			t.Errorf("peer %s has uplink_bits_per_second %d, expected 400000", peer.ID, peer.UplinkBitsPerSecond)
+		if peer.UplinkBitsPerSecond != 381_984 { // The limit without packet headers.
+			t.Errorf("peer %s has uplink_bits_per_second %d, expected 381984", peer.ID, peer.UplinkBitsPerSecond)
 		}
 	}
 }
