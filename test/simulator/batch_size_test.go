@@ -23,7 +23,9 @@ func TestSearchesThatFailForAnotherCauseThanSpaceKeepTheBatchWhole(t *testing.T)
 				c.loadObjects(smallObjectSize)
 				c.RunFor(3 * c.epoch)
 				offerCount, objectCount := 0, 0
-				c.ObserveSend = observeOffers(c.ObserveSend, func(offer *protocol.Offer) { offerCount, objectCount = offerCount+1, objectCount+offer.ObjectCount })
+				c.ObserveSend = observeOffers(c.ObserveSend, func(_ protocol.PeerID, offer *protocol.Offer) {
+					offerCount, objectCount = offerCount+1, objectCount+offer.ObjectCount
+				})
 				measureOfferSize := func(duration time.Duration) float64 {
 					offerCount, objectCount = 0, 0
 					c.RunFor(duration)
@@ -58,11 +60,11 @@ func (c *cluster) replaceLoadReports(replacement protocol.Message) {
 }
 
 // observeOffers returns a simnet.World.ObserveSend that runs next, and then observe for the offer of a handoff.
-func observeOffers(next sendObserver, observe func(*protocol.Offer)) sendObserver {
+func observeOffers(next sendObserver, observe func(protocol.PeerID, *protocol.Offer)) sendObserver {
 	return func(from *simnet.Process, to protocol.PeerID, envelope protocol.Envelope, size int) {
 		next(from, to, envelope, size)
 		if offer, isOffer := envelope.Body.Message.(*protocol.Offer); isOffer && !offer.IsWithdrawn && offer.Purpose != protocol.PurposeStore {
-			observe(offer)
+			observe(to, offer)
 		}
 	}
 }

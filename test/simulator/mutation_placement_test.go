@@ -6,6 +6,18 @@ var placementMutations = []mutation{
 		original: "protocol.GracePeriod / 2", replacement: "protocol.GracePeriod * 10",
 	},
 	{
+		name: "the transport drops a reply that follows its offer's handler", file: "network/transport/delivery.go", tests: "CheckedOfferWithoutAControlConnection",
+		original: "MaxOfferReplyDelay = MaxReplyDelay", replacement: "MaxOfferReplyDelay = 0 * MaxReplyDelay",
+	},
+	{
+		name: "searches dial without a bound", file: "core/placement/history.go", tests: "SearchesWaitForTheirDialSlots",
+		original: "NewCallQueue(dialSlotCount,", replacement: "NewCallQueue(1000,",
+	},
+	{
+		name: "any failed search halves its batch", file: "core/placement/search.go", tests: "KeepTheBatchWhole/timeout",
+		original: "case err != nil:", replacement: "case err != nil:\ns.result.LacksSpace = true",
+	},
+	{
 		name: "slow receiver never abandoned", file: "core/bandwidth/transfer.go", tests: "SlowReceiver",
 		original: "t.stream.Cancel()", replacement: "",
 	},

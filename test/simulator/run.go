@@ -25,6 +25,14 @@ func Run(seed uint64, trace io.Writer) Result {
 	return runScenario(seed, trace, drawShape, runRandomFaults)
 }
 
+// RunWithConnections is Run on a network with simnet.World.ModelsConnections.
+func RunWithConnections(seed uint64, trace io.Writer) Result {
+	return runScenario(seed, trace, func(world *simnet.World) shape {
+		world.ModelsConnections = true
+		return drawShape(world)
+	}, runRandomFaults)
+}
+
 func runRandomFaults(c *cluster) {
 	c.loadObjects(smallObjectSize)
 	load := c.startWorkload(8 * time.Second >> c.Random.IntN(3))

@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// At most dialSlotCount offers, divided by the reactor's slowdown, wait for a new connection at a time. That is one for
-	// each handoff that may run, so a search widens only while others leave it room, and cannot multiply the handshakes of an overload.
-	dialSlotCount = 16
+	// At most dialSlotCount offers, divided by the reactor's slowdown, wait for a new connection at a time, so that hedged
+	// offers cannot multiply the handshakes of an overload. An unanswered offer releases its slot after dialSlotTimeout, multiplied
+	// by the slowdown, so that absent peers do not stop the searches of a split. journal/overload-loop.md has the measurements.
+	dialSlotCount   = 4
+	dialSlotTimeout = 2 * offerHedgeDelay
 	// The sweep of one peer draws sweepBurstCount candidates at once, which covers a small archive, and then one
 	// in each sweepInterval, whose handshakes cost a few percent of a core.
 	sweepBurstCount = 256
@@ -40,10 +42,9 @@ func NewHistory() *History {
 }
 
 // enqueueDial runs send once a dial slot is free. send must call releaseSlot when its offer has ended.
-// An unanswered offer releases its slot after the hedge delay, so that absent peers do not hold up the searches of a split.
 func (h *History) enqueueDial(r *reactor.Reactor, send func(releaseSlot func())) {
 	if h.dials == nil {
-		h.dials = r.NewCallQueue(dialSlotCount, offerHedgeDelay)
+		h.dials = r.NewCallQueue(dialSlotCount, dialSlotTimeout)
 	}
 	h.dials.EnqueueCall(reactor.PriorityHigh, send)
 }

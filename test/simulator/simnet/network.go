@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/network/transport"
 	"custody/internal/protocol"
 )
 
@@ -72,30 +73,55 @@ func (p *Process) AuthenticateCaller(remote *Process) protocol.Caller {
 	return caller
 }
 
-// Send implements reactor.Network. Messages pass through the production codec.
-func (p *Process) Send(destination protocol.PeerID, envelope protocol.Envelope) {
-	p.transmitEnvelope(destination, p.Dial(destination), envelope)
+// packet is an envelope that a process has sent, with its encoding at that time.
+type packet struct {
+	destination protocol.PeerID
+	envelope    protocol.Envelope
+	encoded     []byte
+	// maxReplyDelay is the time after the arrival of a request beyond which the real transport may drop its reply.
+	maxReplyDelay time.Duration
+	onArrival     func() // May be nil. It runs in the event of the delivery.
 }
 
-// IsConnected implements reactor.Network. A simulated connection lasts until either process ends.
+// Send implements reactor.Network. Messages pass through the production codec.
+func (p *Process) Send(destination protocol.PeerID, envelope protocol.Envelope) {
+	if sent := p.encodePacket(destination, envelope); p.world.ModelsConnections {
+		p.sendOnLink(sent)
+	} else {
+		p.sendWithoutConnection(p.Dial(destination), sent)
+	}
+}
+
+func (p *Process) sendWithoutConnection(target *Process, sent packet) {
+	p.transmitPacket(target, sent, func(reply packet) { target.sendWithoutConnection(p, reply) })
+}
+
+// IsConnected implements reactor.Network. Without World.ModelsConnections, a connection lasts until either process ends.
 func (p *Process) IsConnected(peer protocol.PeerID) bool {
+	if p.world.ModelsConnections {
+		return p.getConnection(peer) != nil
+	}
 	return p.isConnected[p.world.processes[peer]]
 }
 
 // CloseConnection makes p regard its connection to other as expired, until the next message.
 func (p *Process) CloseConnection(other *Process) {
 	delete(p.isConnected, other)
+	p.getLink(other.Caller.ID).current = nil
 	p.connections = slices.DeleteFunc(p.connections, func(connected *Process) bool { return connected == other })
 }
 
 // RetainConnection implements reactor.Network.
 func (p *Process) RetainConnection(peer protocol.PeerID) {
+	if c := p.getConnection(peer); c != nil {
+		c.usedAt = p.world.now
+	}
 	if p.ObserveRetention != nil {
 		p.ObserveRetention(peer)
 	}
 }
 
-func (p *Process) transmitEnvelope(destination protocol.PeerID, target *Process, envelope protocol.Envelope) {
+func (p *Process) encodePacket(destination protocol.PeerID, envelope protocol.Envelope) packet {
 	if p.world.RewriteMessage != nil {
 		envelope.Body.Message = p.world.RewriteMessage(envelope.Body.Message)
 	}
@@ -105,36 +131,63 @@ func (p *Process) transmitEnvelope(destination protocol.PeerID, target *Process,
 	}
 	w.extendTrace(uint64(destination) ^ uint64(crc32.ChecksumIEEE(encoded)))
 	w.ObserveSend(p, destination, envelope, len(encoded))
-	if w.IsCut(p.Caller.ID, destination) || w.DrawChance(w.Conditions.LossProbability) {
-		return
+	return packet{destination: destination, envelope: envelope, encoded: encoded, maxReplyDelay: transport.MaxReplyDelay}
+}
+
+// isRefusedBy holds for half of all pairs: the host of a stopped peer refuses their dials, and does not answer the others.
+func (p *Process) isRefusedBy(peer protocol.PeerID) bool {
+	return mixBits(uint64(p.Caller.ID+peer))%2 == 0
+}
+
+// transmitPacket applies the World's faults, and reports whether they let the packet pass. target may be nil.
+// sendReply runs for each reply of the target's handler.
+func (p *Process) transmitPacket(target *Process, sent packet, sendReply func(packet)) bool {
+	w := p.world
+	if w.IsCut(p.Caller.ID, sent.destination) || w.DrawChance(w.Conditions.LossProbability) {
+		return false
 	}
-	// Half of all pairs get a refusal from a stopped peer's host, and the other half get no answer.
-	isRefused := target == nil && mixBits(uint64(p.Caller.ID+destination))%2 == 0
-	if isRefused || w.DrawChance(w.Conditions.DisconnectProbability) {
-		p.reportDisconnect(destination)
+	if target == nil && p.isRefusedBy(sent.destination) || w.DrawChance(w.Conditions.DisconnectProbability) {
+		p.reportDisconnect(sent.destination)
 	}
-	if target == nil || target.isCrashed {
-		return
+	if target == nil || target.isCrashed || p.undeliveredSizes[target] >= transport.MaxQueueSize {
+		return false
 	}
 	p.addConnection(target)
 	target.addConnection(p)
-	deliverEnvelope := func() { p.deliverEnvelope(target, encoded) }
-	if w.Intercept(p.Caller.ID, destination, envelope, deliverEnvelope) {
-		return
+	deliverPacket := func() { p.deliverPacket(target, sent, sendReply) }
+	if w.Intercept(p.Caller.ID, sent.destination, sent.envelope, deliverPacket) {
+		return true
 	}
-	deliverEnvelope()
+	deliverPacket()
 	if w.DrawChance(w.Conditions.DuplicateProbability) {
-		deliverEnvelope()
+		deliverPacket()
 	}
+	return true
 }
 
-func (p *Process) deliverEnvelope(target *Process, encoded []byte) {
-	target.Post(p.world.DrawDelay(p.Caller.ID, target.Caller.ID), func() {
+func (p *Process) deliverPacket(target *Process, sent packet, sendReply func(packet)) {
+	w := p.world
+	p.undeliveredSizes[target] += len(sent.encoded)
+	target.Post(w.DrawDelay(p.Caller.ID, target.Caller.ID), func() {
+		p.undeliveredSizes[target] -= len(sent.encoded)
 		var envelope protocol.Envelope
-		if err := protocol.Decode(encoded, &envelope); err != nil {
+		if err := protocol.Decode(sent.encoded, &envelope); err != nil {
 			panic(fmt.Sprintf("message from %s does not decode: %v", p.Caller.ID, err))
 		}
-		target.Reactor.Deliver(target.AuthenticateCaller(p), envelope, func(reply protocol.Envelope) { target.transmitEnvelope(p.Caller.ID, p, reply) })
+		if sent.onArrival != nil {
+			sent.onArrival()
+		}
+		arrivedAt := target.getRunningTime()
+		target.Reactor.Deliver(target.AuthenticateCaller(p), envelope, func(reply protocol.Envelope) {
+			delay := target.getRunningTime() - arrivedAt
+			if delay > sent.maxReplyDelay && delay < sent.envelope.Timeout {
+				panic(fmt.Sprintf("the reply to %s follows after %s, when its caller still waits and the transport may have dropped it",
+					protocol.GetOperationName(envelope.Body.Message), delay))
+			}
+			if encoded := target.encodePacket(p.Caller.ID, reply); delay <= sent.maxReplyDelay || !w.ModelsConnections {
+				sendReply(encoded)
+			}
+		})
 	})
 }
 
@@ -145,5 +198,12 @@ func (p *Process) addConnection(other *Process) {
 }
 
 func (p *Process) reportDisconnect(peer protocol.PeerID) {
-	p.Post(2*p.world.DrawDelay(p.Caller.ID, peer), func() { p.Reactor.ReportDisconnect(peer, errConnectionClosed) })
+	c := p.getConnection(peer)
+	p.Post(2*p.world.DrawDelay(p.Caller.ID, peer), func() {
+		if c != nil {
+			c.breakConnection()
+		} else {
+			p.Reactor.ReportDisconnect(peer, errConnectionClosed)
+		}
+	})
 }

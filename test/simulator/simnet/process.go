@@ -28,21 +28,29 @@ type Process struct {
 	// IsRevoked reports whether the process knows an ID as revoked. Nil means that it knows none.
 	IsRevoked func(protocol.PeerID) bool
 
-	world       *World
-	clockOrigin time.Duration
-	isCrashed   bool
-	isPaused    bool
-	backlog     []func() // Events that became due during a pause.
-	wakeAt      time.Duration
-	hasWake     bool
+	world          *World
+	clockOrigin    time.Duration
+	isCrashed      bool
+	isPaused       bool
+	backlog        []func() // Events that became due during a pause.
+	pausedAt       time.Duration
+	pausedDuration time.Duration // Of all pauses that have ended.
+	wakeAt         time.Duration
+	hasWake        bool
 
 	connections []*Process // In the order of the first message.
 	isConnected map[*Process]bool
+	links       map[protocol.PeerID]*link
+	// undeliveredSizes has the bytes that the process has sent to each other one, and that have not reached its reactor.
+	undeliveredSizes map[*Process]int
 }
 
 // StartProcess adds a process. Its identity must have no running process.
 func (w *World) StartProcess(caller protocol.Caller, address string) *Process {
-	p := &Process{Caller: caller, Address: address, world: w, clockOrigin: w.now, isConnected: map[*Process]bool{}}
+	p := &Process{
+		Caller: caller, Address: address, world: w, clockOrigin: w.now,
+		isConnected: map[*Process]bool{}, links: map[protocol.PeerID]*link{}, undeliveredSizes: map[*Process]int{},
+	}
 	p.Reactor = reactor.New(reactor.Config{
 		Self: caller.ID, Clock: p, Network: p, Logger: w.Logger.With("peer", caller.ID),
 		Random: rand.New(rand.NewPCG(w.Random.Uint64(), 0)),
@@ -100,7 +108,14 @@ func (p *Process) scheduleWake(wakeAt time.Duration) {
 }
 
 // Pause holds back the process's events while its clocks advance, like SIGSTOP.
-func (p *Process) Pause() { p.isPaused = true }
+func (p *Process) Pause() {
+	if !p.isPaused {
+		p.isPaused, p.pausedAt = true, p.world.now
+	}
+}
+
+// getRunningTime returns a clock that stands still during a pause. The process must not be paused.
+func (p *Process) getRunningTime() time.Duration { return p.world.now - p.pausedDuration }
 
 // RewindClocks removes duration from both clocks of a paused process, like the pause of a virtual machine.
 func (p *Process) RewindClocks(duration time.Duration) {
@@ -110,6 +125,9 @@ func (p *Process) RewindClocks(duration time.Duration) {
 
 // Resume runs the events that Pause held back.
 func (p *Process) Resume() {
+	if p.isPaused {
+		p.pausedDuration += p.world.now - p.pausedAt
+	}
 	p.isPaused = false
 	for _, callback := range p.backlog {
 		p.Post(0, callback)

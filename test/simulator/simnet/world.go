@@ -15,6 +15,9 @@ import (
 type World struct {
 	Random     *rand.Rand
 	Conditions Conditions
+	// ModelsConnections selects the dials and connections of connections.go. Without it every envelope travels by itself and at once,
+	// which lets a script decide each delay and loss. It must not change once a process has started.
+	ModelsConnections bool
 	// IsCut reports whether traffic from one identity to another is dropped.
 	IsCut func(from, to protocol.PeerID) bool
 	// GetQueueDelay returns how long a message waits in the queues of loaded links.

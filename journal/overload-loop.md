@@ -1,0 +1,39 @@
+# The overload loop
+
+## Problem
+
+On saturated processors a late reply widened the search for a receiver, each further offer needed a handshake, and its dial went on after the offer had timed out.
+A search that timed out also halved its batch, so an overloaded archive made more and smaller transfers. Eight peers on a slow machine never caught up.
+
+## Choice
+
+- Only a refusal for space halves a batch. A receiver answers every handoff that is too large with `IsFull`. Matching the error's text was the first prototype.
+  A peer of the base format sends that report only for some offers, so its `CodeIneligible` counts too.
+- The envelope of a call carries its timeout to the transport, which ends the dial then. An offer that was sent still awaits its reply, because a late reply is a latency sample.
+- Four offers at a time may wait for a new connection, and a search that waits for a slot does not widen. The slots are in the core, so the simulator tests them.
+  [overload-collapse.md](overload-collapse.md) says why a cap in the transport was not built.
+
+## Measurements
+
+32 peers with 600 objects each and a 60 s epoch, built so that every offer dials. They use 0.12 cores. After a pause of 45 s they share a quota, which stops and resumes them five times a second.
+The variants ran once each, at the same time on four cores, beside other work. With 1.3 times the steady load all of them had no overdue object after about 100 s, and so had the last release.
+Only a quota of 0.09 cores, which is below the load, separated them:
+
+| Variant | Objects/s in the first 30 s of the quota | Failed dials in the first two periods | Failed handoffs | Objects/s in the last two periods |
+|---|---|---|---|---|
+| `c229af4` | 40 | 89 | 2 | 174, 203 |
+| 16 slots, free after 0.7 s; dials end with their offers | 18 | 417 | 14 | 189, 191 |
+| The same, but dials go on | 23 | 150 | 11 | 206, 200 |
+| 2 slots, free after 0.7 s | 43 | 148 | 7 | 201, 198 |
+| 4 slots, free after 2 s | 38 | 88 | 5 | 220, 219 |
+
+**A wrong guess.** One slot for each handoff that may run, which is 16, bounded nothing. Ending the dials then made it worse than the last release:
+handshakes that share a processor all finish late, so they were cancelled just before their end. Cancellation helps only beside a tight bound.
+The shipped 4 slots, free after 1.4 s, start as many dials a second as the fourth row, and allow twice as many at once on a distant path.
+
+With 8 connected peers, 3,000 objects each and 0.025 cores, a transfer in the first period had 1.8 objects in `c229af4` and 89 now, against 245 in the steady state. That is the gain of the first rule.
+
+## What is left
+
+An overloaded archive still sends 2.1 offers for each transfer instead of 1.3, because uneven backlogs make more receivers decline. [connections.md](connections.md) has an attempt to cut those.
+A holder that finds 95% of its candidates silent, and does not yet suspect them, asks about three a second.

@@ -1,0 +1,83 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"custody/internal/network/transport"
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+)
+
+func TestSeedsWithConnections(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(seed uint64) Result { return RunWithConnections(seed, getTraceOutput()) })
+}
+
+// runScriptWithConnections is runScript on a network with simnet.World.ModelsConnections.
+func runScriptWithConnections(t *testing.T, size shape, script func(*cluster)) {
+	t.Helper()
+	getShape := func(world *simnet.World) shape {
+		world.ModelsConnections = true
+		return size
+	}
+	for seed := range uint64(scriptSeedCount) {
+		if result := runScenario(seed, getTraceOutput(), getShape, script); result.Err != nil {
+			t.Fatalf("seed %d: %v", seed, result.Err)
+		}
+	}
+}
+
+// sparseShape has so many peers that a holder has a control connection to few of its candidates.
+var sparseShape = shape{peerCount: 80, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: time.Hour}
+
+// After a failed stream, a receiver accepts only once it has asked the group, so its reply follows in a later event.
+func TestCheckedOfferWithoutAControlConnectionIsAnswered(t *testing.T) {
+	t.Parallel()
+	runScriptWithConnections(t, sparseShape, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.RunFor(2 * transport.DefaultIdleTimeout)
+		holder, dialledCount := c.getHolder(c.objects[0]), 0
+		c.ObserveSend = observeOffers(c.ObserveSend, func(to protocol.PeerID, offer *protocol.Offer) {
+			if offer.ChecksGroup && !holder.process.IsConnected(to) {
+				dialledCount++
+			}
+		})
+		holder.dropsStreams = true
+		holder.setState(protocol.PeerDanger)
+		c.waitForCondition(2*time.Minute, "a checked offer has needed a data connection", func() bool { return dialledCount > 0 })
+		holder.dropsStreams = false
+		c.waitForCondition(30*time.Second, "the holder in danger has no copy", func() bool { return len(holder.disk.copies) == 0 })
+		c.assertTrue(holder.node.Holder.GetStatus().FailureCounts[0] == 0, "a search has found no receiver")
+	})
+}
+
+// Paused peers accept a TCP connection and answer no handshake, like those of a saturated machine.
+func TestSearchesWaitForTheirDialSlots(t *testing.T) {
+	t.Parallel()
+	const dialSlotCount, slotTimeout, duration = 4, 1400 * time.Millisecond, 6 * time.Second
+	size := sparseShape
+	size.peerCount, size.groupCount, size.objectCount = 150, 8, 2400
+	runScriptWithConnections(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.RunFor(2 * transport.DefaultIdleTimeout)
+		holder := c.findFullestHolder()
+		for _, h := range c.hosts {
+			if h != holder && h.node.Witness.IsEmpty() {
+				h.process.Pause()
+			}
+		}
+		var dialTimes []time.Duration
+		c.ObserveSend = observeOffers(c.ObserveSend, func(to protocol.PeerID, _ *protocol.Offer) {
+			if !holder.process.IsConnected(to) && c.hostsByID[to].process.IsPaused() {
+				dialTimes = append(dialTimes, c.GetNow())
+			}
+		})
+		holder.setState(protocol.PeerDanger)
+		c.RunFor(duration)
+		c.assertTrue(len(dialTimes) > 2*dialSlotCount, "the holder dialled %d paused peers, expected over %d", len(dialTimes), 2*dialSlotCount)
+		for index, startedAt := range dialTimes[dialSlotCount:] {
+			c.assertTrue(startedAt-dialTimes[index] >= slotTimeout, "%d dials started within %s, expected at most %d", dialSlotCount+1, startedAt-dialTimes[index], dialSlotCount)
+		}
+	})
+}
