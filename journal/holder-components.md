@@ -20,7 +20,8 @@ The receiver kept a map, a list and two running sums of its streams. One list wi
 ## Evidence that the behaviour is the same
 
 The simulator hashes each run's trace. I kept the order of timers and random draws, and compared the hashes before and after: 2,332 of 2,335 runs of the seeds, and of the scripts about disks, restarts and rescues, were identical.
-I followed two of the other three. Both come from one intended change: the `damage` file now also lists a damaged copy that the group keeps without a record, so a restart reads it again before it offers it.
+All 901 runs of the scripts about bandwidth, capacity, stores and reads were identical.
+I followed two of the three that differed. Both come from one intended change: the `damage` file now also lists a damaged copy that the group keeps without a record, so a restart reads it again before it offers it.
 
 ## What failed
 
