@@ -24,6 +24,9 @@ All runs use real processes, 1,024 groups and the emulated home link: an 80 ms r
 | Polls hedge after three typical reply times on a congested link, and fetch routes without contacts. A congested client sends no presence ping. | `ls` took 32 s and 1.6 MB. An unlimited link moves 1.4 MB. With 48 peers it took 43 s behind a 2 s queue, and 97 s at 128 kbit/s. `verify` took 69 s. |
 | No comparison of views for a witness that has no leader, and at most one in 5 s for failures on a congested link | Beside 312 failed groups at 128 kbit/s, `status` reported exactly those in 94 s. Before this step, and in the last release, it had not finished after 120 s. |
 
+A slow processor was emulated by running the command for 2 ms in every 400 ms, against 64 peers. The last release's `alert` blamed 44 and 46 peers, and its `status` 501 groups.
+`alert` now confirmed all, in 24 s and 105 s. `status` had not finished after 120 s.
+
 The polls only wait longer. Every candidate still gets the routes' positions, because [sending them to fewer peers](bugs/known-routes-fill-a-slow-uplink.md) served overwritten versions.
 
 ## Wrong guesses
