@@ -55,7 +55,7 @@ func (p *Peer) collectMetrics(output chan<- prometheus.Metric) {
 	var epoch time.Duration
 	var isPaused bool
 	if !p.host.Run(func() {
-		status, epoch, isPaused = p.collectStatus(true), p.table.GetSettings().Epoch, p.table.GetSettings().RotationPaused
+		status, epoch, isPaused = p.collectStatus(true), p.table.Orders.GetSettings().Epoch, p.table.Orders.GetSettings().RotationPaused
 	}) {
 		return
 	}

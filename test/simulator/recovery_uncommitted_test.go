@@ -76,8 +76,7 @@ func TestTruncatedDeleteOfADeposedLeaderWipesNothing(t *testing.T) {
 
 // handOffKeptCopyWithoutWipe moves the only kept copy, and cuts its sender off before that learns of the commit.
 func (c *cluster) handOffKeptCopyWithoutWipe() (receiver *host, removeCut func()) {
-	c.RunFor(15 * time.Second) // A holder that has become a witness first hands the copy on.
-	sender := c.hostsByID[c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].GetHolder()]
+	sender := c.waitForKeptHolder()
 	sender.setState(protocol.PeerDanger)
 	receiver = c.waitForStep(stepCommitSent)
 	sender.setState(protocol.PeerActive)

@@ -61,7 +61,7 @@ func TestVoidRevocationLosesNoGroup(t *testing.T) {
 				c.installAuthority()
 				stored := c.assertResult(c.storeFirstObject(), resultOK)
 				leader, followers := c.getRoles()
-				revoked := append(append([]*host{leader}, followers...)[:testCase.revokedWitnessCount], c.getHolder(c.objects[0]))
+				revoked := slices.Concat([]*host{c.getHolder(c.objects[0]), leader}, followers[:testCase.revokedWitnessCount-1])
 				others := c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) && !slices.Contains(revoked, h) })
 				removeCut := c.isolateHosts(append(others[:1:1], revoked...)...)
 				c.voidOrderKey(others[1])
@@ -114,10 +114,8 @@ func TestRevokedMajorityKeepsItsLogsAndCommitsNothing(t *testing.T) {
 	t.Parallel()
 	runScript(t, spareShape, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
-		leader, followers := c.getRoles()
-		informant := c.listReceivers()[0]
-		revoked := append(followers, leader)
-		c.revokeHosts(informant, revoked...)
+		revoked := c.listWitnesses()
+		c.revokeHosts(c.listReceivers()[0], revoked...)
 		c.RunFor(time.Second)
 		position := c.oracle.groups[0].position
 		c.dropMessages(func(from, _ *host, message protocol.Message) bool {
