@@ -41,6 +41,29 @@ func TestSearchesThatFailForAnotherCauseThanSpaceKeepTheBatchWhole(t *testing.T)
 	}
 }
 
+// A peer of the base format refuses an evacuation for which it has no space with CodeIneligible, and not with a report.
+func TestRefusalByAFullPeerOfTheBaseFormatHalvesTheBatch(t *testing.T) {
+	t.Parallel()
+	size := twoHolderShape
+	size.objectCount, size.startsAtBaseFormat = 480, true // A handoff then has eight objects.
+	runScript(t, size, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.runOperations(1, func(cl *client, _ int, done func()) { cl.storeObjects(c.objects, smallObjectSize, false, done) })
+		sender, receiver := c.getHolder(c.objects[0]), c.listReceivers()[0]
+		initialCount := len(receiver.disk.copies)
+		receiver.disk.quota = int64(initialCount+2) * smallObjectSize
+		c.downgradeHosts(receiver)
+		c.RewriteMessage = func(message protocol.Message) protocol.Message {
+			if report, isReport := message.(*protocol.LoadReport); isReport && report.IsFull {
+				return protocol.NewError(protocol.CodeIneligible, "the peer has no storage")
+			}
+			return message
+		}
+		sender.setState(protocol.PeerDanger)
+		c.waitForCondition(20*time.Second, "the receiver has another copy", func() bool { return len(receiver.disk.copies) > initialCount })
+	})
+}
+
 // replaceLoadReports sends replacement instead of each LoadReport, or nothing if it is nil.
 func (c *cluster) replaceLoadReports(replacement protocol.Message) {
 	isReport := func(_, _ *host, message protocol.Message) bool {

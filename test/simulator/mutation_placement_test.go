@@ -18,6 +18,10 @@ var placementMutations = []mutation{
 		original: "case err != nil:", replacement: "case err != nil:\ns.result.LacksSpace = true",
 	},
 	{
+		name: "a full peer of the base format halves no batch", file: "core/placement/search.go", tests: "FullPeerOfTheBaseFormat",
+		original: "case code == protocol.CodeIneligible &&", replacement: "case false &&",
+	},
+	{
 		name: "slow receiver never abandoned", file: "core/bandwidth/transfer.go", tests: "SlowReceiver",
 		original: "t.stream.Cancel()", replacement: "",
 	},
