@@ -156,6 +156,22 @@ func TestReceiverOfAnAbortedHandoffWipesOnceTheSenderHasVerifiedItsCopy(t *testi
 	})
 }
 
+func TestRunningPeersHaveOneCopyOfAnAbortedHandoffBesideAnAbsentSender(t *testing.T) {
+	t.Parallel()
+	runScript(t, threeVoterShape, func(c *cluster) {
+		sender, _ := c.interruptHandoffBeforeCommit()
+		c.startPeersExcept(sender)
+		c.RunFor(70 * time.Second)
+		holder := c.getHolder(c.objects[0])
+		owners := c.listHosts(func(h *host) bool { return h != sender && len(h.disk.copies) > 0 })
+		c.assertTrue(len(owners) == 1 && owners[0] == holder && len(holder.disk.copies) == 1, "the running peers %v have copies, expected one on peer %s", owners, holder)
+		c.assertFirstObjectIs(1)
+		sender.startPeer()
+		c.RunFor(10 * time.Second)
+		c.assertOnlyHolderHasACopy(holder)
+	})
+}
+
 func TestReceiverOfAnAbortedHandoffBecomesSafeBesideAnAbsentSender(t *testing.T) {
 	t.Parallel()
 	runScript(t, threeVoterShape, func(c *cluster) {

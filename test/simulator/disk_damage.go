@@ -15,6 +15,8 @@ type diskDamage struct {
 	rejectionProbability  float64 // Of each received copy failing its digest check, as with bad memory.
 	tearsSectors          bool    // An interrupted write can destroy the labels that share its physical sector.
 	hasCausedDamage       bool    // By a fault that justifies refusing transfers.
+	// A restarted holder cannot tell a copy that it has lost from one whose handoff the restored witnesses have forgotten.
+	mayBlameForgottenHandoffs bool
 
 	rereadDuration, totalRereadDuration time.Duration // Of FindReadable, for one copy and for all so far.
 
@@ -192,8 +194,7 @@ func (d *disk) LoadDamageRecord() holder.DamageRecord { return d.damageRecord }
 
 // SaveDamageRecord implements holder.Store.
 func (d *disk) SaveDamageRecord(record holder.DamageRecord) {
-	// A restarted holder cannot tell a copy that it has lost from one whose handoff the restored witnesses have forgotten.
-	isMisled := d.host.cluster.oracle.hasForked && len(record.LostTransfers) > 0
+	isMisled := d.mayBlameForgottenHandoffs && len(record.LostTransfers) > 0
 	if record.FaultCount > 0 && !d.hasCausedDamage && !isMisled {
 		d.host.cluster.failRun("peer %s blames its healthy disk for %d faults", d.host, record.FaultCount)
 	}

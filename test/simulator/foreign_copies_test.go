@@ -34,6 +34,9 @@ func (c *cluster) cutPowerOfAllHosts() {
 func (c *cluster) restoreAfterPowerFailure(backups []hostBackup, entryCount int) {
 	c.oracle.hasForked = true
 	c.cutPowerOfAllHosts()
+	for _, h := range c.hosts {
+		h.disk.mayBlameForgottenHandoffs = true
+	}
 	c.RunFor(time.Minute)
 	restored := c.restoreWitnesses(backups)
 	c.RunFor(10 * time.Second)

@@ -17,10 +17,12 @@ func (o *oracle) isRescuable(object *objectState) bool {
 	return isAdopted || o.unverifiedAdoptions[object.getCopyKey()] || object.record.Damage != protocol.CodeOK
 }
 
-// hasAbortedCopy reports whether peer has received the recorded version of object, which may be nil, in a handoff that follows the record's.
-func (o *oracle) hasAbortedCopy(peer protocol.PeerID, object *objectState) bool {
+// hasAbortedCopy reports whether the sender of rescue has received the recorded version of object, which may be nil,
+// in a handoff that lies between the record's and rescue, and that is no longer pending.
+func (o *oracle) hasAbortedCopy(rescue *protocol.PendingTransfer, object *objectState) bool {
 	return object != nil && object.exists && slices.ContainsFunc(o.versionCopies[getVersionKey(object.record.Label.GetRef())], func(key copyKey) bool {
-		return key.transfer > object.record.Label.Transfer && o.durableCopies[key].record.ID == peer
+		isAborted := key.transfer > object.record.Label.Transfer && !o.getGroupState(key.object).ledger.IsPending(key.transfer)
+		return isAborted && key.transfer < rescue.ID && o.durableCopies[key].record.ID == rescue.Sender
 	})
 }
 
