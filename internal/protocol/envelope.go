@@ -96,9 +96,6 @@ func decodeMessage(buffer []byte, allowsContainer bool) (Message, []byte, error)
 		}
 	}
 	rest, err := message.UnmarshalMsg(buffer)
-	if raise, isRaise := message.(*RaiseFormat); isRaise && err == nil {
-		err = raise.Version.CheckSupport()
-	}
 	return message, rest, err
 }
 

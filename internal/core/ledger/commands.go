@@ -96,6 +96,10 @@ func DecodeCommand(command []byte) (*protocol.LogEntry, error) {
 		return entry, nil
 	}
 	err := protocol.Decode(command, entry)
+	// A witness that cannot decode a raise acknowledges no later entry, whose new fields it would ignore.
+	if raise, isRaise := entry.Command.Message.(*protocol.RaiseFormat); isRaise && err == nil {
+		err = raise.Version.CheckSupport()
+	}
 	entry.Command.Message = protocol.ConvertCommandFromBase(entry.Command.Message)
 	return entry, err
 }
