@@ -68,7 +68,7 @@ type failureClass struct {
 	nextStep string
 }
 
-const repairStep = "Reconnect the holder's disk, or store the document again with a writer's 'custody import --repair-only'."
+const repairStep = "Reconnect the holder's disk, or store the document again with a writer's profile and 'custody import --repair-only'."
 
 var failureClasses = map[protocol.Code]failureClass{
 	protocol.CodeInvalid:            {exitUsage, ""},
@@ -78,7 +78,7 @@ var failureClasses = map[protocol.Code]failureClass{
 	protocol.CodeNoMajority:         {exitRefused, "Retry later. 'custody groups' shows the groups that lack a majority."},
 	protocol.CodeNotWitness:         {exitRefused, "Retry later."},
 	protocol.CodeUnreachable:        {exitRefused, "Check the network connection and that the peers are running, then retry."},
-	protocol.CodeHolderUnreachable:  {exitRefused, "Retry when the holder is back, or store the document again with a writer's 'custody import --repair-only --force'. 'custody ls --stranded' lists such objects."},
+	protocol.CodeHolderUnreachable:  {exitRefused, "Retry when the holder is back, or store the document again with a writer's profile and 'custody import --repair-only --force'. 'custody ls --stranded' lists such objects."},
 	protocol.CodeOverloaded:         {exitRefused, "Retry later."},
 	protocol.CodeIneligible:         {exitRefused, "Retry later. 'custody peers' shows the state of each peer."},
 	protocol.CodeNoReceiver:         {exitRefused, "Add peers or free their storage. 'custody peers' shows the state of each peer."},
