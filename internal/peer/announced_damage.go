@@ -2,7 +2,7 @@ package peer
 
 import "custody/internal/protocol"
 
-// damageSourceCount is the number of peers that are asked for the announced fault. The first answer counts, so the others only replace absent ones.
+// damageSourceCount is the number of peers that are asked for the announced fault. Some may be absent, or lack the latest record.
 const damageSourceCount = 4
 
 // restoreAnnouncedDamage gives an emptied or restored data directory the fault that it has forgotten, and that other peers

@@ -16,6 +16,8 @@ import (
 const (
 	// duplicateCallTimeout bounds each of the calls that can delay a start.
 	duplicateCallTimeout = 2 * time.Second
+	// ownRecordGracePeriod is how long a start waits for further answers after the first, so that absent peers delay it little.
+	ownRecordGracePeriod = 500 * time.Millisecond
 	// ownRecordFanout is the number of peers that are asked for, or told, this peer's record.
 	ownRecordFanout = 8
 	// rendezvousPeriod is how long a process stays attached to a relay, so that a suspected duplicate can call it.
@@ -64,7 +66,7 @@ func (p *Peer) listInvitationContacts() (contacts []protocol.PeerRecord) {
 	return contacts
 }
 
-// fetchOwnRecord returns the first record of this peer that one of contacts has, or a zero value. Gossip may not have reached each contact.
+// fetchOwnRecord returns the newest record of this peer that contacts have, or a zero value. Gossip may not have reached each contact.
 func (p *Peer) fetchOwnRecord(contacts []protocol.PeerRecord) *protocol.OwnRecord {
 	ctx, cancel := context.WithCancel(p.lifetime)
 	defer cancel()
@@ -76,12 +78,20 @@ func (p *Peer) fetchOwnRecord(contacts []protocol.PeerRecord) *protocol.OwnRecor
 			replies <- reply
 		})
 	}
+	newest := &protocol.OwnRecord{}
 	for range contacts {
-		if reply := <-replies; reply != nil && reply.Record.ID != 0 {
-			return reply
+		reply := <-replies
+		if reply == nil || reply.Record.ID == 0 {
+			continue
+		}
+		if newest.Record.ID == 0 {
+			defer time.AfterFunc(ownRecordGracePeriod, cancel).Stop()
+		}
+		if reply.Record.Revision >= newest.Record.Revision {
+			newest = reply
 		}
 	}
-	return &protocol.OwnRecord{}
+	return newest
 }
 
 // callRecord uses an Endpoint of its own, because that of the peer resolves this peer's ID to this process.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"custody/internal/protocol"
 	"custody/test/e2e/harness"
 	"custody/test/testassert"
 	"custody/test/testcluster"
@@ -22,6 +23,19 @@ func TestPeerThatLostCopiesAcceptsNothingUntilCleared(t *testing.T) {
 		cluster.WaitUntil("status names the peer", func(context.Context) error {
 			if output := cluster.RunCommand("status").Stdout; !strings.Contains(output, peer.ID.String()) || !strings.Contains(output, "damaged_disk") {
 				return fmt.Errorf("it prints %s", output)
+			}
+			return nil
+		})
+		// The status comes from the peer itself. Its fault outlasts its data directory only once the record has left it.
+		cluster.WaitUntil("half of the other peers have the record with the fault", func(context.Context) error {
+			informedCount := 0
+			for _, other := range cluster.GetPeers() {
+				if other != peer && harness.ReadSavedTable(t, other).Peers.GetFault(peer.ID) == protocol.RefusalDamagedDisk {
+					informedCount++
+				}
+			}
+			if informedCount < len(cluster.GetPeers())/2 {
+				return fmt.Errorf("%d have it", informedCount)
 			}
 			return nil
 		})
