@@ -19,6 +19,9 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Confirming a lease without feedback](lease-confirmation.md)
 - [Recovery of many groups](mass-recovery.md)
 - [Running two releases together](mixed-releases.md)
+- [One function decides every wipe](copy-decision.md)
+- [Refusing the name of a lost store](disputes.md)
+- [One format version](format-version.md)
 
 ## Parity and collections
 
@@ -36,6 +39,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A large group on a slow uplink](slow-leaders.md)
 - [False elections: the leader's snapshot](leader-stalls.md)
 - [A leader on a bad link](leader-link.md)
+- [Witnesses on slow uplinks](slow-witnesses.md)
 
 ## Handoffs and placement
 
@@ -50,6 +54,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Mechanisms that overload turned against the archive](fewer-mechanisms.md)
 - [Pacing the starts of handoffs](start-pacing.md)
 - [What a split costs before it heals](cheap-splits.md)
+- [The overload loop](overload-loop.md)
 
 ## Reads and clients
 
@@ -66,6 +71,8 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Copy storage: reused extents against a file per batch](copy-storage.md)
 - [Disks that fail, misread and fill up](disk-faults.md)
 - [What an acknowledgement and "safe" mean for the directory file](safe-disk.md)
+- [A peer that loses its copies](lost-copies.md)
+- [Which groups a peer must hear from after a power failure](group-index.md)
 
 ## Network and membership
 
@@ -79,12 +86,16 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [How liveness spreads](liveness.md), partly superseded by the next
 - [Budgets for gossip and absence](gossip-budgets.md)
 - [A peer checks itself](self-checks.md)
+- [One upload limit for all traffic](upload-limit.md)
+- [Reaching the archive after every contact has left](stable-contacts.md)
 
 ## Security
 
 - [Sealing](sealing.md)
 - [The handshake](handshake.md)
 - [Finding and revoking credentials](credentials.md)
+- [The key check is in every certificate](signed-key-check.md)
+- [When a revoked peer deletes its custody logs](void-revocations.md)
 
 ## Interfaces
 
@@ -97,6 +108,8 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Auditing a rotating archive](audit.md)
 - [Creating 12,000 founding peers](archive-creation.md)
 - [How `custody danger` reaches the peer](local-control.md)
+- [Telling a command's own link from an outage](own-link-or-outage.md)
+- [Attributes, spellings and repairs in a tree](tree-attributes.md)
 
 ## Code and tests
 
@@ -117,6 +130,9 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A limit that held only for five schedules](lateness-at-high-load.md)
 - [Four unexplained observations](stall-leads.md)
 - [The fleet's fault test on one machine](fleet-on-one-machine.md)
+- [Seams in the ledger and in multiraft](ledger-seams.md)
+- [Splitting the holder](holder-components.md)
+- [The simulator's connections](simulated-connections.md)
 
 ## Measurement
 
