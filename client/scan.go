@@ -149,7 +149,7 @@ func (s *scan) readPages(ctx context.Context, group GroupID, query protocol.List
 			incomplete = newRecoveringError(group)
 		case page.Incomplete:
 			incomplete = protocol.NewError(CodeUnrecovered, "group %d cannot list %d objects whose stores it may have lost, "+
-				"until they are stored again, or the administrator has resolved them with 'custody recover-group %[1]d' as 'custody status' says", group, page.KeptObjectCount)
+				"until the administrator has resolved them with 'custody recover-group %[1]d' as 'custody status' says", group, page.KeptObjectCount)
 		case incomplete == nil:
 			incomplete = checkNames(group, page.Records)
 		}

@@ -21,11 +21,13 @@ A holder that returned later kept its copy and logged an error. The group answer
 A listing must fail, or `export` would omit an acknowledged document with exit code 0. `status` names the peer, and its revocation ends its disputes.
 
 A delete of a disputed name is refused. The first design let it settle the dispute, but a later recovery adopts the copy, and would then undo an acknowledged delete.
-An unconditional store is accepted, because it is the repair that needs no administrator.
+An unconditional store was accepted at first, as a repair that needs no administrator. It did not end the dispute, because the holder still had its copy, and `status` still asked for a recovery.
+On real processes that recovery then served the lost store, whose version was higher, and only kept the later one. Every store is therefore refused.
+`revoke` counts a holder's disputed copies like kept ones. Its dry run used to report none, although the revocation makes their names "not found".
 
 ## What remains
 
 - A lost overwrite fails `status`, but the former version is served if its holder had not wiped it.
-- Until the holder asks, nobody knows of the store.
+- Until the holder asks, nobody knows of the store. A recovery can displace a write of that name from before the dispute, or of a name that has a record.
 - Beyond 16,384 objects in one group, further names are not found. `status` and listings fail all the same.
 - A group records no dispute before `upgrade finalize`, because a witness of `c229af4` cannot apply the command.

@@ -283,7 +283,7 @@ type GroupStatus struct {
 	KeepsVersions        bool          // As in LedgerSnapshot.
 	KeptHolders          []PeerID      // With IncludeHolders, the holder of each kept version. Holders lists it too, without counting that version.
 	Format               FormatVersion // Of the ledger.
-	DisputeHolders       []PeerID      // The holders of LedgerSnapshot.Disputes, in ID order.
+	DisputeHolders       []PeerID      // The holder of each of LedgerSnapshot.Disputes.
 }
 
 // HolderLoad counts one holder's objects in one group.

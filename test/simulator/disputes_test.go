@@ -75,7 +75,8 @@ func TestDisputeOutlastsItsHolderAndTheWitnesses(t *testing.T) {
 	})
 }
 
-func TestDisputedNameAcceptsOnlyAnUnconditionalStore(t *testing.T) {
+// A recovery orders copies by their versions, and that of the lost store may exceed that of a later one.
+func TestDisputedNameAcceptsNoStore(t *testing.T) {
 	t.Parallel()
 	runScript(t, restoreShape, func(c *cluster) {
 		c.reportLostStoreLate()
@@ -84,8 +85,8 @@ func TestDisputedNameAcceptsOnlyAnUnconditionalStore(t *testing.T) {
 		})
 		c.assertNoError(err)
 		c.assertTrue(prepared.Codes[0] == protocol.CodeUnrecovered, "a deposit gets %s, expected a refusal", prepared.Codes[0])
-		c.assertFirstObjectIs(c.assertResult(c.storeFirstObject(), resultOK).value)
-		c.assertTrue(!c.isListingIncomplete(), "the listing is incomplete after a new store")
+		c.assertResult(c.storeFirstObject(), resultRefused)
+		c.assertTrue(c.isListingIncomplete(), "the listing is complete after a refused store")
 	})
 }
 
@@ -105,5 +106,6 @@ func TestInventedDisputeRefusesOnlyAnAbsentNameUntilItsPeerIsRevoked(t *testing.
 		c.inventLostStore(claimant)
 		c.assertResult(c.readFirstObject(), resultNotFound)
 		c.assertDisputeHolders()
+		c.assertFirstObjectIs(c.assertResult(c.storeFirstObject(), resultOK).value)
 	})
 }

@@ -58,6 +58,10 @@ var witnessMutations = []mutation{
 		original: "if isPeer && !isRevoked &&", replacement: "if false &&",
 	},
 	{
+		name: "disputed name accepts an unconditional store", file: "core/ledger/writes.go", tests: "DisputedNameAcceptsNoStore",
+		original: "case l.isDisputed(id, current):", replacement: "case l.isDisputed(id, current) && precondition.Condition != protocol.ConditionNone:",
+	},
+	{
 		name: "dispute is not in the snapshot", file: "core/ledger/snapshot.go", tests: "DisputeOutlasts",
 		original: "snapshot.Disputes = l.disputes", replacement: "",
 	},

@@ -124,7 +124,9 @@ func (l *Ledger) GetStatus(query *protocol.GetGroupStatus, now protocol.Timestam
 	status.Time, status.Format, status.HandoffCount, status.HandoffByteCount = now, l.format, l.handoffCount, l.handoffByteCount
 	status.PendingTransferCount, status.UnconfirmedWipeCount = int64(len(l.transfers.ListTransfers())), int64(len(l.wipes.unconfirmed))
 	status.Recovering, status.KeepsVersions = l.recovery.IsRunning(), l.recovery.HasQuarantine()
-	status.DisputeHolders = l.disputes.ListHolders()
+	for _, dispute := range l.disputes {
+		status.DisputeHolders = append(status.DisputeHolders, dispute.Holder)
+	}
 	if query.IncludeHolders && status.KeepsVersions {
 		isListed := map[protocol.PeerID]bool{}
 		for _, load := range status.Holders {

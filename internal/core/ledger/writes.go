@@ -43,7 +43,7 @@ func (l *Ledger) prepareStore(entry *protocol.LogEntry, command *protocol.Prepar
 			opened.Codes[index] = protocol.CodeAlreadyApplied
 		case l.keys.HasUndecidedOutcome(item.Key):
 			opened.Codes[index] = protocol.CodeOutcomeUnknown
-		case item.Precondition.Condition != protocol.ConditionNone || l.recovery.IsClosed(): // Otherwise the lookup can be saved.
+		case item.Precondition.Condition != protocol.ConditionNone || l.recovery.IsClosed() || len(l.disputes) > 0: // Otherwise the lookup can be saved.
 			opened.Codes[index] = l.checkPrecondition(item.Object, l.records.FindObject(item.Object), item.Precondition)
 		}
 	}
@@ -95,9 +95,10 @@ func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *records.Object
 	}
 	code := protocol.CodeOK
 	switch {
-	case precondition.Condition == protocol.ConditionNone:
 	case l.isDisputed(id, current):
+		// A recovery adopts the disputed copy, whose version may be the higher one. That would undo any write that is acknowledged now.
 		return protocol.CodeUnrecovered
+	case precondition.Condition == protocol.ConditionNone:
 	case precondition.Condition == protocol.ConditionDeposit && current != nil:
 		code = protocol.CodeDenied
 	case version != precondition.Version:
@@ -142,9 +143,7 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 	}
 	target := l.records.FindObject(command.Object)
 	code := l.checkPrecondition(command.Object, target, command.Precondition)
-	if l.isDisputed(command.Object, target) {
-		code = protocol.CodeUnrecovered // A recovery could still adopt the disputed copy.
-	} else if code == protocol.CodeOK && target == nil {
+	if code == protocol.CodeOK && target == nil {
 		code = l.recovery.GetAbsentDeleteCode(command)
 	}
 	if code == protocol.CodeOK {

@@ -41,7 +41,7 @@ func newWriteError(code protocol.Code, precondition protocol.Precondition) error
 	case code == protocol.CodeOutcomeUnknown:
 		return protocol.NewError(code, "a write with the same token was in progress when the group lost its majority, and may have been applied: check the document, and use a new token")
 	case code == protocol.CodeUnrecovered:
-		return protocol.NewError(code, "the group was rebuilt and cannot yet confirm the state of the name")
+		return protocol.NewError(code, "the group was rebuilt or restored, and cannot yet confirm the state of the name")
 	default:
 		return protocol.NewError(code, "the group did not apply the write: %s", code)
 	}

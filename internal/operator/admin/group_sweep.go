@@ -81,6 +81,11 @@ func (s *groupSweep) addGroup(group Group, status *protocol.GroupStatus) {
 		load.keptCount++
 		s.loads[holder] = load
 	}
+	for _, holder := range status.DisputeHolders {
+		load := s.loads[holder]
+		load.disputedCount++
+		s.loads[holder] = load
+	}
 	for _, pending := range status.Transfers {
 		s.transfers = append(s.transfers, Transfer{
 			Group: group.ID, ID: pending.ID, IsStore: pending.IsStore, Sender: pending.Sender, Receiver: pending.Receiver,

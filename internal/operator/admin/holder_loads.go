@@ -15,11 +15,12 @@ type holderLoad struct {
 	// unchangedOverdueCount is the part of overdueCount that the holder's clock can refute. An overwrite restarts its measurement.
 	unchangedOverdueCount int64
 
-	keptCount int64  // Copies that a recovery has kept. objectCount excludes them.
-	domain    string // As in protocol.HolderLoad.
+	keptCount     int64  // Copies that a recovery has kept. objectCount excludes them.
+	disputedCount int64  // Copies of stores that a restored group has lost. objectCount excludes them.
+	domain        string // As in protocol.HolderLoad.
 }
 
-func (h holderLoad) getCopyCount() int64 { return h.objectCount + h.keptCount }
+func (h holderLoad) getCopyCount() int64 { return h.objectCount + h.keptCount + h.disputedCount }
 
 func (h holderLoad) addGroupLoad(load protocol.HolderLoad, isRecovering bool) holderLoad {
 	h.domain = cmp.Or(h.domain, load.Domain)

@@ -22,7 +22,7 @@ type RevocationPreview struct {
 // heldCopies describes the copies that the groups record on one peer. Bucket markers are no documents, and are omitted.
 type heldCopies struct {
 	DocumentCount int64          `json:"document_count"`
-	KeptCopyCount int64          `json:"kept_copy_count"`
+	KeptCopyCount int64          `json:"kept_copy_count"` // Includes the disputed copies, which KeptCopies omits because no group has their names.
 	Documents     []RecordedCopy `json:"documents"`
 	KeptCopies    []RecordedCopy `json:"kept_copies"`
 }
@@ -33,7 +33,7 @@ type PreviewDetail uint8
 // The values of PreviewDetail.
 const (
 	PreviewCounts PreviewDetail = iota // Documents and KeptCopies may be incomplete. The cost does not grow with the number of documents.
-	PreviewNames                       // Documents and KeptCopies list every counted copy, ordered by name.
+	PreviewNames                       // Documents and KeptCopies list every counted copy that has a record, ordered by name.
 )
 
 // PreviewRevocations changes nothing. Its results are in ID order.
@@ -120,6 +120,11 @@ func (a *Admin) findHeldCopies(
 	for _, recorded := range slices.DeleteFunc(kept, isMarker) {
 		held := getHeldCopies(recorded.Holder)
 		held.KeptCopyCount, held.KeptCopies = held.KeptCopyCount+1, append(held.KeptCopies, recorded)
+	}
+	for _, holder := range status.DisputeHolders {
+		if isSelected(holder) {
+			getHeldCopies(holder).KeptCopyCount++
+		}
 	}
 	return heldByPeer, err == nil && !status.Recovering, err
 }

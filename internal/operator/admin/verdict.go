@@ -192,7 +192,7 @@ func findDisputedGroups(s *Survey) health.Finding {
 	return reportCount(len(groups), "group", health.LevelFailed, "groups_disputed",
 		"holders report stores that are missing from %s, whose witnesses were probably restored from backups",
 		fmt.Sprintf("keep peer %[1]s running, switch off the witnesses of group %[2]d %[3]v, run 'custody revoke --force' for them, and then "+
-			"'custody recover-group %[2]d --accept-lost-writes'. If no witness was restored, peer %[1]s is faulty or modified: revoke it instead",
+			"'custody recover-group %[2]d --accept-lost-writes'. If no witness was restored, peer %[1]s is faulty or modified: revoke it with --force instead",
 			first.disputeHolders[0], first.ID, first.Witnesses))
 }
 

@@ -39,6 +39,9 @@ func TestStatusNamesTheWayOutOfALostStoreThatALateHolderReports(t *testing.T) {
 	harness.ExpectOutputText(t, harness.WaitForExitCode(t, cluster, 4, "stat", "papers/0").Stderr, "may have been restored", holder.ID.String())
 	cluster.RunCommand("ls").ExpectExitCode(4)
 	harness.ExpectOutputText(t, cluster.RunCommand("status", "--json").Stdout, "groups_disputed", "recover-group 0 --accept-lost-writes", holder.ID.String())
+	harness.ExpectOutputText(t, cluster.RunCommand("put", "--force", "papers/0", "-").ExpectExitCode(4).Stderr, "cannot yet confirm")
+	harness.ExpectOutputText(t, cluster.RunCommand("revoke", holder.ID.String(), "--force", "--dry-run").ExpectExitCode(0).Stdout, "0 documents and 1 kept copies")
+	harness.ExpectOutputText(t, cluster.RunCommand("revoke", holder.ID.String()).ExpectExitCode(4).Stderr, "holds 1 objects")
 
 	destroyed := slices.Concat(restored, cluster.GetWitnesses(0))
 	harness.DestroyPeers(cluster, destroyed...)

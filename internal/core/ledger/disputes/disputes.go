@@ -1,7 +1,7 @@
 // Package disputes lists the objects of which a holder has reported a store that the group's log lacks.
 //
 // After a restore of every witness, that store may have been acknowledged, so the absence of a record proves nothing.
-// But any peer can invent such a report. A dispute therefore only turns "not found" into a refusal, and never affects a
+// But any peer can invent such a report. A dispute therefore only refuses the reads and writes of a name without a record, and never affects a
 // recorded object. It ends with the generation, because a recovery adopts the copy, or with the revocation of its holder.
 package disputes
 
