@@ -34,6 +34,9 @@ One run each, with 48 peers, on a busy machine, and before the move began at onc
 | With a limit on all traffic, and polls that slow down | Only limited | No seat after 66 s; all readable after 114 s |
 | The same | Shaped | No seat after 66 s; all readable after 139 s |
 
+A later run also stopped and restarted a third of the peers, at a load average above 100. After 3 minutes, 20 of its documents were still unreadable, and `status` then said OK.
+It had counted the seats in the directory, which end before the peer deletes its replicas, and now counts the replicas that the peer reports. That run timed out, and was not repeated.
+
 My wrong guess was that losing the seats ends the traffic. A removed replica is deleted only after a poll, which needs the same link.
 
 ## What remains

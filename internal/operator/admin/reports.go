@@ -150,6 +150,7 @@ type Peer struct {
 	sentCount             uint64 // Copies handed off during uptime.
 	isReportOutdated      bool   // It has reported an empty disk, but may have accepted objects since.
 	isUnpolled            bool
+	reportedReplicaCount  int // Includes the removed replicas that it has not yet deleted, which still send polls.
 	isUplinkMeasured      bool
 	availableByteCount    int64
 }

@@ -38,10 +38,10 @@ func findOverloadedWitnesses(s *Survey) health.Finding {
 
 func findSlowWitnesses(s *Survey) health.Finding {
 	peers := s.listPeers(func(peer *Peer) bool {
-		return peer.ReplicaCount > 0 && peer.isUplinkMeasured && peer.UplinkBitsPerSecond < 8*protocol.MinWitnessUplink
+		return peer.reportedReplicaCount > 0 && peer.isUplinkMeasured && peer.UplinkBitsPerSecond < 8*protocol.MinWitnessUplink
 	})
 	finding := reportCount(len(peers), "peer", health.LevelWarning, "witnesses_slow",
 		fmt.Sprintf("a witness's traffic can make documents unreadable on %%s with an uplink below %s", units.Rate(protocol.MinWitnessUplink)),
 		"wait a minute for faster peers to take the seats. If it lasts, add peers that accept inbound connections, or have --max-upload raised")
-	return appendPeers(finding, peers, func(peer *Peer) string { return fmt.Sprintf("%s (%d seats)", peer.ID, peer.ReplicaCount) })
+	return appendPeers(finding, peers, func(peer *Peer) string { return fmt.Sprintf("%s (%d replicas)", peer.ID, peer.reportedReplicaCount) })
 }

@@ -24,3 +24,14 @@ func TestVerdictWarnsWhenGroupsOutgrowTheirWitnesses(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowPeerIsReportedUntilItHasDeletedItsReplicas(t *testing.T) {
+	for replicaCount, expectedCode := range map[int]string{0: "healthy", 90: "witnesses_slow"} {
+		slow := Peer{ID: 1, State: StateActive, IsReachable: true, UplinkBitsPerSecond: 80_000, isUplinkMeasured: true, reportedReplicaCount: replicaCount}
+		survey := Survey{Peers: []Peer{slow}}
+		survey.AddVerdict()
+		if code := string(survey.Status.Verdict.Code); code != expectedCode {
+			t.Errorf("with no seat and %d replicas the verdict is %s, expected %s", replicaCount, code, expectedCode)
+		}
+	}
+}

@@ -252,6 +252,7 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentP
 			peer.IsReachable, peer.CertificateExpiry = true, status.CertificateExpiry.GetTime()
 			peer.IsAccepting, peer.Reason = status.RefusalReason == protocol.RefusalNone, status.RefusalReason
 			peer.UplinkBitsPerSecond = 8 * cmp.Or(status.Holder.UplinkLimit, status.Holder.UploadRate)
+			peer.reportedReplicaCount = status.Witness.ReplicaCount
 			peer.isUplinkMeasured, peer.availableByteCount = status.Holder.UplinkLimit > 0, status.Holder.AvailableByteCount
 			peer.uptime, peer.sentCount = cmp.Or(status.Time, protocol.NewTimestamp(time.Now())).Sub(status.StartedAt), status.Holder.SentCount
 			peer.deniesOverdue, peer.unreadableCount = a.GetSettings().deniesOverdue(status), int64(status.Holder.UnreadableCount)
