@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"custody/internal/network/fanout"
 	"custody/internal/protocol"
 )
 
@@ -43,6 +44,10 @@ func (m *linkMonitor) sampleSilence() time.Duration {
 // CheckLink returns an error with CodeUnreachable if failure, the result of a call, may be due to a dead link: no peer has
 // sent anything for Options.Timeout. A caller with many further documents can then stop, instead of waiting for each timeout.
 func (c *Client) CheckLink(failure error) error {
+	// The pacer has watched the link throughout that call, whereas sampleSilence may only begin to measure now.
+	if errors.Is(failure, fanout.ErrNotReached) && !errors.Is(failure, context.Canceled) && !errors.Is(failure, context.DeadlineExceeded) {
+		return protocol.NewError(CodeUnreachable, "no peer has answered for %s, or the link has stayed congested", c.options.Timeout)
+	}
 	if class := getErrorClass(failure); (errors.Is(class, ErrRefused) || errors.Is(class, ErrOutcomeUnknown)) && c.link.sampleSilence() >= c.options.Timeout {
 		return protocol.NewError(CodeUnreachable, "no peer has answered for %s", c.options.Timeout)
 	}
