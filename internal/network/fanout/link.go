@@ -122,7 +122,12 @@ func (l *linkState) recordSilence(failed *attempt, duration time.Duration) (isCo
 
 func (l *linkState) recordProbe(sentAt time.Time) {
 	l.probeDelay = l.recordAnswer(sentAt)
-	l.roundStartedAt, l.unansweredSince, l.roundSize = time.Time{}, time.Time{}, 0
+	l.unansweredSince, l.roundSize = time.Time{}, 0
+	// The answer to an earlier round ends the current one only if no ping is in flight.
+	// Otherwise each extra ping would start its own successor, and three of them would take a sixth of a slow link.
+	if !sentAt.Before(l.roundStartedAt) || len(l.isProbed) == 0 {
+		l.roundStartedAt = time.Time{}
+	}
 }
 
 // isQueueing reports whether pings are slower than on an idle link.

@@ -66,13 +66,13 @@ func (l *modelLink) SendPing(peer protocol.PeerID) bool {
 // sweepResult counts the calls of a sweep by their result.
 type sweepResult struct{ replyCount, silentCount, unreachedCount int64 }
 
-// runSweep calls each target once. The first deadCount never answer, and a live one first needs serviceDuration.
-func runSweep(link *modelLink, deadCount int, serviceDuration time.Duration) (sweepResult, time.Duration) {
+// runSweep calls each target once. An attempt for which isSilent holds gets no answer, and any other first needs serviceDuration.
+func runSweep(link *modelLink, isSilent func(target int) bool, serviceDuration time.Duration) (sweepResult, time.Duration) {
 	var replyCount, silentCount, unreachedCount atomic.Int64
 	pacer, startedAt := NewPacer(link), time.Now()
 	concurrency.VisitIndexes(context.Background(), testTargetCount, testTargetCount, func(target int) {
 		send := func(ctx context.Context) error {
-			if target >= deadCount && concurrency.SleepFor(ctx, serviceDuration) == nil && link.transmitReply(ctx, link.replyDuration) {
+			if !isSilent(target) && concurrency.SleepFor(ctx, serviceDuration) == nil && link.transmitReply(ctx, link.replyDuration) {
 				return nil
 			}
 			<-ctx.Done()
@@ -97,15 +97,16 @@ func TestSweepBlamesExactlyTheSilentTargets(t *testing.T) {
 	const fast, millisecond = time.Microsecond, time.Millisecond
 	for name, scenario := range map[string]struct {
 		replyDuration, roundTrip, serviceDuration, stallDuration, maxDuration time.Duration
-		deadCount                                                             int
+		firstDeadTarget, deadCount                                            int
 		firstLivePeer                                                         protocol.PeerID
 	}{
 		"fast link":                   {replyDuration: fast, roundTrip: 100 * millisecond, maxDuration: time.Second},
 		"slow link":                   {replyDuration: 20 * millisecond, maxDuration: 25 * time.Second},
-		"very slow link":              {replyDuration: 500 * millisecond, maxDuration: 10 * time.Minute},
+		"very slow link":              {replyDuration: 500 * millisecond, maxDuration: 560 * time.Second},
 		"long round trip":             {replyDuration: fast, roundTrip: 2 * time.Second, deadCount: 8, maxDuration: 20 * time.Second},
 		"slow archive":                {replyDuration: fast, serviceDuration: 4 * time.Second, maxDuration: 10 * time.Second},
 		"outage":                      {replyDuration: fast, deadCount: 424, maxDuration: testReplyTimeout + 2*time.Second},
+		"outage of the last targets":  {replyDuration: fast, firstDeadTarget: 600, deadCount: 424, maxDuration: testReplyTimeout + time.Second},
 		"outage of the probed peers":  {replyDuration: fast, deadCount: 1000, firstLivePeer: 16, maxDuration: 2 * testReplyTimeout},
 		"outage on a slow link":       {replyDuration: 8 * millisecond, deadCount: 424, maxDuration: 3 * testReplyTimeout},
 		"outage on a very slow link":  {replyDuration: 30 * millisecond, deadCount: 200, maxDuration: time.Minute},
@@ -115,10 +116,25 @@ func TestSweepBlamesExactlyTheSilentTargets(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			link := &modelLink{replyDuration: scenario.replyDuration, roundTrip: scenario.roundTrip, firstLivePeer: scenario.firstLivePeer}
 			link.stallFor(35*millisecond, scenario.stallDuration)
-			result, duration := runSweep(link, scenario.deadCount, scenario.serviceDuration)
+			isDead := func(target int) bool {
+				return target >= scenario.firstDeadTarget && target < scenario.firstDeadTarget+scenario.deadCount
+			}
+			result, duration := runSweep(link, isDead, scenario.serviceDuration)
 			expected := sweepResult{replyCount: int64(testTargetCount - scenario.deadCount), silentCount: int64(scenario.deadCount)}
 			if result != expected || duration > scenario.maxDuration {
 				t.Errorf("%s: the result is %+v after %s, expected %+v within %s", name, result, duration, expected, scenario.maxDuration)
+			}
+		})
+	}
+}
+
+func TestSweepRepeatsACallWhoseReplyACongestedLinkHasLost(t *testing.T) {
+	for _, lostTarget := range []int{testTargetCount / 2, testTargetCount - 1} {
+		synctest.Test(t, func(t *testing.T) {
+			var hasLostReply atomic.Bool
+			losesReply := func(target int) bool { return target == lostTarget && !hasLostReply.Swap(true) }
+			if result, _ := runSweep(&modelLink{replyDuration: 30 * time.Millisecond}, losesReply, 0); result != (sweepResult{replyCount: testTargetCount}) {
+				t.Errorf("after a lost reply of target %d the result is %+v, expected %d replies", lostTarget, result, testTargetCount)
 			}
 		})
 	}
@@ -128,7 +144,7 @@ func TestSweepBehindADeadLinkBlamesNoTarget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := &modelLink{replyDuration: time.Millisecond}
 		link.stallFor(35*time.Millisecond, time.Hour)
-		result, duration := runSweep(link, 0, 0)
+		result, duration := runSweep(link, func(int) bool { return false }, 0)
 		if result.silentCount > 0 || result.unreachedCount < testTargetCount-35 || duration > testStallTimeout+time.Second {
 			t.Errorf("the result is %+v after %s, expected every unanswered target to be unreached after %s", result, duration, testStallTimeout)
 		}
