@@ -45,7 +45,7 @@ func TestPeersUnderAProcessorQuotaRecoverFromAPause(t *testing.T) {
 // expectRecoveryUnderQuota pauses all peers, and then gives them quotaFactor times their steady processor load. It returns the steady state.
 func expectRecoveryUnderQuota(t *testing.T, options testcluster.Options, objectsPerPeer int) (steady epochResult) {
 	const quotaFactor, pauseDuration, recoveryEpochCount, timelyEpochCount = 1.3, 45 * time.Second, 4, 3
-	options.Epoch, options.Weight = *overloadEpoch, 3*options.PeerCount
+	options.Epoch = *overloadEpoch
 	c := testcluster.Start(t, options)
 	c.PutDocuments(testcluster.GenerateDocuments("overload/document", options.PeerCount*objectsPerPeer, 4096))
 	meter := &epochMeter{t: t, cluster: c, epoch: options.Epoch}
