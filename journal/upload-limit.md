@@ -29,3 +29,7 @@ Letting pings pass those handshakes was not enough. Refusing the handshakes that
 Control traffic may now burst by 96 KiB, which streams repay.
 
 So a limit turns every retry with a fixed timeout into a congestion collapse, as a slow link does.
+
+Handoffs collapsed in the same way. Beside readers, a holder of 209 kB with 200 kbit/s moved nothing for two minutes: it ran 16 small handoffs at a time, and 86 of 102 timed out.
+A small batch counted as sent while it was still in the stream's buffer, and the bound on streams ignored the limit of an unmeasured link. With both corrected, that load was in time in one run.
+At 100 kbit/s it is still late.

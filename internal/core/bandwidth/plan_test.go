@@ -7,6 +7,7 @@ import (
 
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
 )
 
 // idleHost is a Clock at time zero, and a Shaper without traffic.
@@ -27,5 +28,18 @@ func TestWaveOfDeadlinesFitsAHomeLinkThatWasMeasuredAsUnlimited(t *testing.T) {
 	}
 	if rate := batchCount * defaultBatchSize / (epoch - startAt).Seconds(); rate > homeUplink {
 		t.Errorf("the plan needs %.0f bytes/s, expected at most %.0f", rate, homeUplink)
+	}
+}
+
+func TestUploadLimitBoundsTheStreamsOfAnUnmeasuredLink(t *testing.T) {
+	r := simnet.NewWorld(1).StartProcess(protocol.Caller{ID: 1, Role: protocol.RolePeer}, "host:1").Reactor
+	link := New(Config{Reactor: r, Shaper: idleHost{}, MaxUploadRate: 25_000}, time.Minute)
+	plan := link.BeginPlan(Demand{HeldBytes: 200_000, Epoch: time.Minute})
+	plan.AddBatch(200_000, 0, 0)
+	for link.MayStartTransfer() {
+		link.StartTransfer(2000, 0)
+	}
+	if count := link.GetTransferCount(); count != minFlowCount {
+		t.Errorf("%d small handoffs have started, expected %d", count, minFlowCount)
 	}
 }

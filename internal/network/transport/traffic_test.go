@@ -56,6 +56,22 @@ func TestWriteLargerThanTheBurstPassesTheUploadLimit(t *testing.T) {
 	testassert.RequireCode(t, archive.createClient(options).exchangeEcho(t, 1, 300<<10), protocol.CodeOK)
 }
 
+// A holder starts its next handoff once the last byte of the former has left.
+func TestSmallOutputIsDrainedThroughTheUploadLimit(t *testing.T) {
+	const size = 8 << 10
+	archive := newTestArchive(t)
+	archive.startPeer(2, Options{})
+	sender := archive.startPeer(1, newLimitedOptions(1e6))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	stream := testassert.RequireValue(sender.OpenStream(ctx, 2))
+	testassert.RequireNoError(t, stream.WriteMessage(&protocol.Error{Message: strings.Repeat("x", size)}))
+	testassert.RequireNoError(t, stream.DrainShapedOutput())
+	if sentCount := sender.GetStatistics().SentByteCount; sentCount < size {
+		t.Errorf("the endpoint has sent %d bytes, expected at least the %d of the drained output", sentCount, size)
+	}
+}
+
 func TestControlTrafficDoesNotWaitForStreams(t *testing.T) {
 	archive, options := newTestArchive(t), newLimitedOptions(1e6)
 	// Streams would have to wait for a day.
