@@ -37,4 +37,5 @@ With 8 connected peers, 3,000 objects each and 0.025 cores, a transfer in the fi
 
 `TestPeersUnderAProcessorQuotaRecoverFromAPause` checks the promise, but `c229af4` recovered in such runs too. The simulator's tests of batch sizes and dial slots are the ones that fail without the change.
 An overloaded archive still sends 2.1 offers for each transfer instead of 1.3, because uneven backlogs make more receivers decline. [connections.md](connections.md) has an attempt to cut those.
-A holder that finds 95% of its candidates silent, and does not yet suspect them, asks about three a second.
+A rotation that finds most of its candidates silent, and does not yet suspect them, asks about three a second.
+That made an evacuation beside 33 silent receivers of 36 take 48 and 63 s instead of 6.7 s, so an evacuation waits for a slot only while replies are slow.

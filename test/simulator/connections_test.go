@@ -68,12 +68,18 @@ func TestSearchesWaitForTheirDialSlots(t *testing.T) {
 			}
 		}
 		var dialTimes []time.Duration
-		c.ObserveSend = observeOffers(c.ObserveSend, func(to protocol.PeerID, _ *protocol.Offer) {
-			if !holder.process.IsConnected(to) && c.hostsByID[to].process.IsPaused() {
+		observeSend := c.ObserveSend
+		c.ObserveSend = func(from *simnet.Process, to protocol.PeerID, envelope protocol.Envelope, size int) {
+			observeSend(from, to, envelope, size)
+			if _, isOffer := envelope.Body.Message.(*protocol.Offer); isOffer && from == holder.process && !from.IsConnected(to) && c.hostsByID[to].process.IsPaused() {
 				dialTimes = append(dialTimes, c.GetNow())
 			}
+		}
+		c.epoch = time.Second
+		holder.process.Run(func() {
+			_, err := holder.table.MergeOrder(c.signOrder(protocol.Order{Kind: protocol.OrderSettings, Epoch: c.epoch}))
+			c.assertNoError(err)
 		})
-		holder.setState(protocol.PeerDanger)
 		c.RunFor(duration)
 		c.assertTrue(len(dialTimes) > 2*dialSlotCount, "the holder dialled %d paused peers, expected over %d", len(dialTimes), 2*dialSlotCount)
 		for index, startedAt := range dialTimes[dialSlotCount:] {

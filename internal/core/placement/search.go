@@ -139,7 +139,9 @@ func (s *runningSearch) startNextOffer() {
 	offer.ShareLimit = progress.chooseShareLimit(s.Candidates, offer.ShareLimit)
 	s.Candidates, s.asked, s.pending = s.Candidates[1:], append(s.asked, candidate.ID), append(s.pending, candidate)
 	// A store's client waits, and the leader's window already bounds the searches.
-	if offer.Purpose == protocol.PurposeStore || candidate.hasDeclined() || s.Reactor.IsConnected(candidate.ID) {
+	// An evacuation must pass many silent peers in a split, so it waits for a slot only while slow replies show an overload.
+	isUrgent := offer.Purpose == protocol.PurposeStore || offer.Purpose == protocol.PurposeEvacuation && !s.Reactor.IsCongested()
+	if isUrgent || candidate.hasDeclined() || s.Reactor.IsConnected(candidate.ID) {
 		s.sendOffer(candidate, &offer, func() {})
 		return
 	}
