@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 const (
@@ -105,6 +106,7 @@ func (c *cluster) assertRotationLateness(t *testing.T, duration, maxLateness tim
 
 func TestRotationKeepsRouterQueuesShort(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	runScript(t, createHomeShape(0.47), func(c *cluster) {
 		c.loadHomes()
 		figures := c.assertTimelyRotation(t, c.epoch)
@@ -119,6 +121,7 @@ func TestRotationKeepsRouterQueuesShort(t *testing.T) {
 
 func TestRotationSustainsMostOfTheUplink(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	runScript(t, createHomeShape(0.85), func(c *cluster) {
 		c.loadHomes()
 		c.assertTimelyRotation(t, c.epoch)
@@ -127,6 +130,7 @@ func TestRotationSustainsMostOfTheUplink(t *testing.T) {
 
 func TestRotationIsTimelyBesideHouseholdTraffic(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	runScript(t, createHomeShape(0.47), func(c *cluster) {
 		for _, h := range c.hosts[:3] {
 			c.startHouseholdFlow(&h.uplink, &direction{})
@@ -144,6 +148,7 @@ func TestRotationIsTimelyBesideHouseholdTraffic(t *testing.T) {
 
 func TestJitterDoesNotSlowRotation(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	runScript(t, createHomeShape(0.6), func(c *cluster) {
 		c.Conditions.DelayProbability, c.Conditions.MaxDelay = 1, 200*time.Millisecond
 		c.loadHomes()
@@ -153,6 +158,7 @@ func TestJitterDoesNotSlowRotation(t *testing.T) {
 
 func TestRotationFollowsAnUplinkThatSlowsDown(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	runScript(t, createHomeShape(0.3), func(c *cluster) {
 		for _, h := range c.hosts {
 			h.uplink.rate *= 10
@@ -167,6 +173,7 @@ func TestRotationFollowsAnUplinkThatSlowsDown(t *testing.T) {
 
 func TestStormEvacuatesAtTheRateOfTheLink(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	runScript(t, createHomeShape(0.47), func(c *cluster) {
 		c.loadHomes()
 		for _, h := range c.hosts[:len(c.hosts)/6] {

@@ -33,6 +33,7 @@ var mixedUplinkFactors = []float64{1, 0.25, 1, 5, 1}
 
 func TestSharesFollowUplinks(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t) // It needs every seed of its script.
 	for name, testCase := range map[string]struct {
 		loadShare     float64
 		uplinkFactors []float64
@@ -63,6 +64,7 @@ func TestSharesFollowUplinks(t *testing.T) {
 
 func TestStormOnMixedLinksLeavesNothingLate(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	runScript(t, createHomeShape(0.47), func(c *cluster) {
 		c.setUplinks(mixedUplinkFactors...)
 		c.loadHomes()
@@ -82,6 +84,7 @@ func TestStormOnMixedLinksLeavesNothingLate(t *testing.T) {
 
 func TestUploadLimitsNeverStopRotationOrEvacuation(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	const loadShare = 0.1
 	runScript(t, createHomeShape(loadShare), func(c *cluster) {
 		c.loadHomes()
@@ -106,6 +109,7 @@ func TestUploadLimitsNeverStopRotationOrEvacuation(t *testing.T) {
 
 func TestNearlyFullArchiveRotatesInSmallerBatches(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	runScript(t, createHomeShape(0.2), func(c *cluster) {
 		c.loadHomes()
 		c.setRotationPaused(true)
@@ -132,6 +136,7 @@ func (c *cluster) storeLargeDocuments(objects []protocol.ObjectID, size int64) {
 
 func TestSlowPeerSendsLargerDocumentsWithoutRestarts(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	runScript(t, createHomeShape(0.2), func(c *cluster) {
 		c.setUplinks(0.2, 1, 1, 1)
 		c.importDocuments()
@@ -248,12 +253,14 @@ func (c *cluster) fillUnequalQuotas(largeCount int, largeQuota, smallQuota int64
 
 func TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	size := shape{peerCount: 12, groupCount: 4, witnessCount: 3, objectCount: 340, clientCount: 1, epoch: 20 * time.Second}
 	runScript(t, size, func(c *cluster) { c.assertNoError(c.fillUnequalQuotas(2, 12e6, 5e6)) })
 }
 
 func TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	size := shape{peerCount: 60, groupCount: 4, witnessCount: 3, objectCount: 850, clientCount: 1, epoch: 20 * time.Second}
 	var violation error
 	result := runScenario(0, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) { violation = c.fillUnequalQuotas(10, 8e6, 2e6) })
@@ -263,6 +270,7 @@ func TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas(t *testing.T) {
 
 func TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	size := shape{peerCount: 24, groupCount: 4, witnessCount: 3, objectCount: 850, clientCount: 1, epoch: 20 * time.Second}
 	var violation error
 	result := runScenario(0, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) { violation = c.fillUnequalQuotas(2, 30e6, 4e6) })
@@ -292,6 +300,7 @@ func TestStorageOfADepartedPeerAdmitsNoStores(t *testing.T) {
 // A group with few objects reports a low mean load, although nothing was deleted.
 func TestSmallGroupsAdmitNoStoresBeyondTheStorageLimit(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	size := shape{peerCount: 24, groupCount: 32, witnessCount: 3, objectCount: 10_000, clientCount: 1, epoch: 20 * time.Second}
 	result := runScenario(0, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
 		c.Random.Shuffle(len(c.objects), func(left, right int) { c.objects[left], c.objects[right] = c.objects[right], c.objects[left] })
@@ -319,6 +328,7 @@ func TestDeleteAdmitsStoresToAFullArchiveWithoutRotation(t *testing.T) {
 
 func TestStoppingPeerHandsOffBesideManySmallQuotas(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	for _, hasRestarted := range []bool{false, true} {
 		runScript(t, shape{peerCount: 30, groupCount: 2, witnessCount: 3, objectCount: 600, clientCount: 1, epoch: 20 * time.Second}, func(c *cluster) {
 			for _, h := range c.hosts[6:] {

@@ -273,6 +273,7 @@ func TestSlowPathDelaysNeitherABacklogNorAnEvacuation(t *testing.T) {
 
 func TestGroupsWithoutAMajorityDoNotDelayAnEvacuation(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	size := shape{peerCount: 15, groupCount: 400, witnessCount: 5, objectCount: 400, clientCount: 2, epoch: time.Hour}
 	runScript(t, size, func(c *cluster) {
 		holder, side := c.hosts[0], c.hosts[:6]
@@ -453,11 +454,13 @@ func findLateHoldOfASlowJoiner(t *testing.T, uplink float64) (violation error) {
 
 func TestJoinerWithASlowUplinkHandsOffInTime(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	testassert.RequireNoError(t, findLateHoldOfASlowJoiner(t, 80e3/8))
 }
 
 func TestKnownIssueFirstLoadOfAVerySlowUplinkIsLate(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	testassert.ExpectKnownIssue(t, findLateHoldOfASlowJoiner(t, 32e3/8))
 }
 

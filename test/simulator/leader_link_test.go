@@ -122,6 +122,7 @@ func (c *cluster) isReplacedInTime(followers []*host) bool {
 
 func TestLeaderOnASlowUplinkHandsOverToAFasterVoter(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	runScript(t, slowLeaderShape, func(c *cluster) {
 		leader, followers := c.loadBesideSlowLeader(defaultLinkRate)
 		initialCount := c.countElections()

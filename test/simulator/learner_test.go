@@ -9,6 +9,7 @@ import (
 
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 func (c *cluster) waitForLearner() *host {
@@ -47,6 +48,7 @@ func TestResponsiveLearnerThatNeverCatchesUpIsReplaced(t *testing.T) {
 
 func TestLearnerWithASlowSnapshotIsPromoted(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	runLargeLedgerScript(t, func(c *cluster) {
 		const chunkInterval = 500 * time.Millisecond
 		leader, followers := c.getRoles()

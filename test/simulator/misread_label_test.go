@@ -224,6 +224,7 @@ func TestIncompleteNotificationReleasesNoUnlabelledBytes(t *testing.T) {
 
 func TestEvacuationGetsTheRetainedSpaceOfRebootedReceivers(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	size := spareShape
 	size.groupCount = 200
 	runPausedScript(t, size, func(c *cluster) {

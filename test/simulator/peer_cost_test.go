@@ -153,11 +153,13 @@ func checkCostGrowth(t *testing.T, objectsPerPeer int) error {
 
 func TestPeerCostDoesNotGrowWithThePopulation(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	testassert.RequireNoError(t, checkCostGrowth(t, 2))
 }
 
 // In the smaller archive the batches of one group often meet on one holder and merge, which they do less in the larger one.
 func TestKnownIssuePeerCostGrowsWithThePopulation(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	testassert.ExpectKnownIssue(t, checkCostGrowth(t, 6))
 }

@@ -304,6 +304,7 @@ func TestRestoredWitnessesWaitForOneLateWitnessOfFive(t *testing.T) {
 // Each peer is away for up to 10 minutes and has then rebooted, or a new one takes its place. The rate is ten times the required 5% an hour.
 func TestChurnWithRebootsNeedsNoAdministrator(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	size := shape{peerCount: 20, groupCount: 8, witnessCount: 5, objectCount: 8, clientCount: 1, epoch: time.Hour}
 	runScript(t, size, func(c *cluster) {
 		const departureCount, meanInterval = 10, 6 * time.Minute

@@ -42,6 +42,7 @@ func TestDivergedHistorySeeds(t *testing.T) {
 // With one object, some seeds end both histories with a store at the same position.
 func TestEqualVersionsOfTwoHistoriesKeepOneCopyEach(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	runEqualVersions(t, (*cluster).checkEqualVersions)
 }
 
@@ -51,6 +52,7 @@ func (c *cluster) getFirstKeptRecord() protocol.Record {
 
 func TestCheckThatOutlastsTheHandoffOfAnAliasOrdersNoWipe(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	runEqualVersions(t, func(c *cluster, stored []protocol.Record) {
 		c.setRotationPaused(false) // A handoff verifies the served copy, which makes the others of its version obsolete.
 		c.RunFor(time.Minute)

@@ -32,6 +32,7 @@ func TestKnownIssueAcceptedRecoveryUndoesADelete(t *testing.T) {
 
 func TestKnownIssueRevokedWitnessesAnswerAClientOnTheirSide(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t) // It needs every seed of its script.
 	var violation error
 	runBeforeRecovery(t, func(c *cluster, claimRecovery func() *recoveryRun) {
 		isolated := c.clients[0].process.Caller.ID

@@ -8,11 +8,13 @@ import (
 
 	"custody/internal/core/routing"
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 // A process that waits for the CPU answers in bursts.
 func TestSnapshotWindowGrowsAlthoughRepliesComeInBursts(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	runLargeLedgerScript(t, func(c *cluster) {
 		const burstInterval = 500 * time.Millisecond
 		c.Conditions.MaxLatency = time.Millisecond

@@ -12,6 +12,7 @@ import (
 
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
+	"custody/test/testassert"
 )
 
 // scriptSeedCount is the number of schedules under which each script runs.
@@ -27,7 +28,7 @@ var (
 // runScript runs script on a new cluster under several seeds. Every check of the oracle is active throughout.
 func runScript(t *testing.T, size shape, script func(*cluster)) {
 	t.Helper()
-	for seed := range uint64(scriptSeedCount) {
+	for seed := range testassert.ChooseSize[uint64](scriptSeedCount, 1) {
 		if result := runScenario(seed, getTraceOutput(), func(*simnet.World) shape { return size }, script); result.Err != nil {
 			t.Fatalf("seed %d: %v", seed, result.Err)
 		}

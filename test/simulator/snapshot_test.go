@@ -73,6 +73,7 @@ func TestLeaderEncodesALargeSnapshotOverSeveralEvents(t *testing.T) {
 // A lookup during the encoding moves a record forward, so two snapshots of one index can differ.
 func TestDelayedChunkDoesNotCompleteAnotherSnapshotOfItsIndex(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	runLargeLedgerScript(t, func(c *cluster) {
 		leader, followers := c.getRoles()
 		var lastChunks []protocol.SnapshotChunk
@@ -114,6 +115,7 @@ func TestDelayedChunkDoesNotCompleteAnotherSnapshotOfItsIndex(t *testing.T) {
 
 func TestKnownIssueNewLeaderRestartsASnapshot(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	var violation error
 	runLargeLedgerScript(t, func(c *cluster) {
 		leader, followers := c.getRoles()

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 // countMessages returns a counter of the selected messages from now on. It replaces any filter.
@@ -44,6 +45,7 @@ func TestHolderDoesNotPollAGroupWithoutMajority(t *testing.T) {
 
 func TestSplitPostponesRepairsButALastingLossDoesNot(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t)
 	size := shape{peerCount: 60, groupCount: 200, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: 10 * time.Minute}
 	runScript(t, size, func(c *cluster) {
 		c.RunFor(10 * time.Second)

@@ -89,6 +89,7 @@ func TestVoidRevocationLosesNoGroup(t *testing.T) {
 
 func TestKnownIssueRunningClientRemembersAVoidRevocation(t *testing.T) {
 	t.Parallel()
+	testassert.SkipIfShort(t) // It needs every seed of its script.
 	var violation error
 	size := spareShape
 	size.epoch = time.Hour

@@ -14,6 +14,6 @@ func ChooseSize[Size any](full, short Size) Size {
 func SkipIfShort(t *testing.T) {
 	t.Helper()
 	if testing.Short() {
-		t.Skip("needs a large population; run it without -short")
+		t.Skip("runs for too long; run it without -short")
 	}
 }
