@@ -109,10 +109,10 @@ func (c *cluster) runSplit() {
 }
 
 // measurePeerCosts simulates an archive with as many groups for each peer as one of 12,000 peers has.
-func measurePeerCosts(t *testing.T, peerCount, objectsPerPeer int) map[string]peerCost {
+func measurePeerCosts(t *testing.T, seed uint64, peerCount, objectsPerPeer int) map[string]peerCost {
 	size := shape{peerCount: peerCount, groupCount: peerCount * 1024 / 12000, witnessCount: 5, objectCount: objectsPerPeer * peerCount, clientCount: peerCount / 12, epoch: 10 * time.Second}
 	m := &costMeter{t: t, phaseCosts: map[string]peerCost{}}
-	result := runScenario(*firstSeed, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
+	result := runScenario(seed, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
 		m.cluster = c
 		c.RunFor(5 * time.Second)
 		c.loadObjects(smallObjectSize)
@@ -132,34 +132,44 @@ func measurePeerCosts(t *testing.T, peerCount, objectsPerPeer int) map[string]pe
 	return m.phaseCosts
 }
 
-func checkCostGrowth(t *testing.T, objectsPerPeer int) error {
-	const populationFactor, maxFactor = 4, 1.3
-	var smaller map[string]peerCost
+// checkCostGrowth compares each cost of a peer in two archives, as the mean of its growth over seedCount seeds.
+func checkCostGrowth(t *testing.T, objectsPerPeer, seedCount int, maxFactor float64) error {
+	const populationFactor = 4
+	smaller, larger := make([]map[string]peerCost, seedCount), make([]map[string]peerCost, seedCount)
 	var runs sync.WaitGroup
-	runs.Go(func() { smaller = measurePeerCosts(t, *costPeerCount, objectsPerPeer) })
-	larger := measurePeerCosts(t, *costPeerCount*populationFactor, objectsPerPeer)
+	for index := range seedCount {
+		seed := *firstSeed + uint64(index)
+		runs.Go(func() { smaller[index] = measurePeerCosts(t, seed, *costPeerCount, objectsPerPeer) })
+		runs.Go(func() { larger[index] = measurePeerCosts(t, seed, *costPeerCount*populationFactor, objectsPerPeer) })
+	}
 	runs.Wait()
 	var violations []error
-	for phase, costs := range smaller {
-		for quantity, cost := range costs {
-			if factor := larger[phase][quantity] / cost; factor > maxFactor {
+	for phase, costs := range smaller[0] {
+		for quantity := range costs {
+			factor := 0.0
+			for index := range seedCount {
+				factor += larger[index][phase][quantity] / smaller[index][phase][quantity] / float64(seedCount)
+			}
+			t.Logf("%s: %.3f times the %s", phase, factor, quantity)
+			if factor > maxFactor {
 				violations = append(violations,
-					fmt.Errorf("%s: %d times the peers cause %.2f times the %s for each, expected at most %.1f", phase, populationFactor, factor, quantity, maxFactor))
+					fmt.Errorf("%s: %d times the peers cause %.2f times the %s for each, expected at most %.2f", phase, populationFactor, factor, quantity, maxFactor))
 			}
 		}
 	}
 	return errors.Join(violations...)
 }
 
+// One seed's growth of the messages varies from 1.17 to 1.31 with the schedule alone, so only a mean can have a close limit.
 func TestPeerCostDoesNotGrowWithThePopulation(t *testing.T) {
 	t.Parallel()
 	testassert.SkipIfShort(t)
-	testassert.RequireNoError(t, checkCostGrowth(t, 2))
+	testassert.RequireNoError(t, checkCostGrowth(t, 2, 4, 1.26))
 }
 
 // In the smaller archive the batches of one group often meet on one holder and merge, which they do less in the larger one.
 func TestKnownIssuePeerCostGrowsWithThePopulation(t *testing.T) {
 	t.Parallel()
 	testassert.SkipIfShort(t)
-	testassert.ExpectKnownIssue(t, checkCostGrowth(t, 6))
+	testassert.ExpectKnownIssue(t, checkCostGrowth(t, 6, 1, 1.3))
 }
