@@ -61,7 +61,7 @@ func checkAnnouncement(table *directory.Table, caller protocol.Caller, record pr
 	case record.ID != caller.ID:
 		return protocol.NewError(protocol.CodeInvalid, "the record has ID %s, expected %s", record.ID, caller.ID)
 	case caller.IsRestricted() && (record.State == protocol.PeerLeft) != (known.State == protocol.PeerLeft):
-		return protocol.NewStandingDenial(caller)
+		return protocol.NewCredentialDenial(caller)
 	}
 	return nil
 }

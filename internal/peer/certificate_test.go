@@ -14,7 +14,7 @@ func TestRevocationIsNoDepartureInAnAnnouncement(t *testing.T) {
 	table := directory.NewTable(directory.Archive{GroupCount: 1, OrderKey: publicKey})
 	table.Peers.MergePeer(protocol.PeerRecord{ID: 1, Revision: 1})
 	testassert.RequireValue(table.MergeOrder(directory.SignOrder(privateKey, protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{1}})))
-	caller := protocol.Caller{ID: 1, Role: protocol.RolePeer, Standing: protocol.StandingExpired}
+	caller := protocol.Caller{ID: 1, Role: protocol.RolePeer, Standing: protocol.CredentialExpired}
 	for state, isAccepted := range map[protocol.PeerState]bool{protocol.PeerDanger: true, protocol.PeerLeft: false} {
 		if refusal := checkAnnouncement(table, caller, protocol.PeerRecord{ID: 1, Revision: 2, State: state}); (refusal == nil) != isAccepted {
 			t.Errorf("the refusal of state %s is %v", state, refusal)
@@ -24,14 +24,14 @@ func TestRevocationIsNoDepartureInAnAnnouncement(t *testing.T) {
 
 func TestExpiredPeerCannotAnnounceADepartureOrAReturn(t *testing.T) {
 	for _, testCase := range []struct {
-		standing         protocol.Standing
+		standing         protocol.CredentialStatus
 		known, announced protocol.PeerState
 		isAccepted       bool
 	}{
-		{protocol.StandingExpired, protocol.PeerActive, protocol.PeerDanger, true},
-		{protocol.StandingExpired, protocol.PeerLeaving, protocol.PeerLeft, false},
-		{protocol.StandingExpired, protocol.PeerLeft, protocol.PeerActive, false},
-		{protocol.StandingValid, protocol.PeerLeaving, protocol.PeerLeft, true},
+		{protocol.CredentialExpired, protocol.PeerActive, protocol.PeerDanger, true},
+		{protocol.CredentialExpired, protocol.PeerLeaving, protocol.PeerLeft, false},
+		{protocol.CredentialExpired, protocol.PeerLeft, protocol.PeerActive, false},
+		{protocol.CredentialValid, protocol.PeerLeaving, protocol.PeerLeft, true},
 	} {
 		table := directory.NewTable(directory.Archive{GroupCount: 1})
 		table.Peers.MergePeer(protocol.PeerRecord{ID: 1, Revision: 1, State: testCase.known})

@@ -76,7 +76,7 @@ func (t *incomingTransfer) Interrupt() {
 	}
 }
 
-func (t *incomingTransfer) WriteKeys(history protocol.HistoryID, done func(error)) {
+func (t *incomingTransfer) WriteKeys(history protocol.TimelineID, done func(error)) {
 	t.steps <- func() {
 		t.writer.SetHistory(history)
 		err := t.writer.WriteKeys(protocol.NewTimestamp(time.Now()))

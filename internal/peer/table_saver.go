@@ -64,7 +64,7 @@ func (s *tableSaver) handleChange(change directory.Change) {
 		self, _ := s.peer.table.Peers.GetPeer(change.Peer)
 		isUrgent, s.self = self.Address != s.self.Address || self.Reachability != s.self.Reachability, self
 	}
-	if generation := s.peer.table.Routes.GetRoute(change.Group).Position.GetGeneration(); change.Kind == directory.ChangeRoute && generation > s.generations[change.Group] {
+	if generation := s.peer.table.Routes.GetGroupConfig(change.Group).Position.GetGeneration(); change.Kind == directory.ChangeRoute && generation > s.generations[change.Group] {
 		isUrgent, s.generations[change.Group] = true, generation
 	}
 	s.isDirty = true

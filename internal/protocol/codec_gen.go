@@ -714,7 +714,7 @@ func (z *Caller) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Standing")
 				return
 			}
-			z.Standing = Standing(zb0004)
+			z.Standing = CredentialStatus(zb0004)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1158,7 +1158,7 @@ func (z *CheckedTransfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "History")
 				return
 			}
-			z.History = HistoryID(zb0002)
+			z.History = TimelineID(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2466,6 +2466,34 @@ func (z CreateReplica) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z CredentialStatus) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CredentialStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = CredentialStatus(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CredentialStatus) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DeclareFork) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -3005,7 +3033,7 @@ func (z *DirectoryEntries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Routes) >= int(zb0003) {
 			z.Routes = (z.Routes)[:zb0003]
 		} else {
-			z.Routes = make([]Route, zb0003)
+			z.Routes = make([]GroupConfig, zb0003)
 		}
 		for za0002 := range z.Routes {
 			bts, err = z.Routes[za0002].UnmarshalMsg(bts)
@@ -4711,6 +4739,99 @@ func (z *GetView) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *GroupConfig) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
+	for za0001 := range z.Members {
+		o, err = z.Members[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Members", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GroupConfig) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
+			z.Position = Position(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Members")
+			return
+		}
+		if cap(z.Members) >= int(zb0004) {
+			z.Members = (z.Members)[:zb0004]
+		} else {
+			z.Members = make([]Member, zb0004)
+		}
+		for za0001 := range z.Members {
+			bts, err = z.Members[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Members", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GroupConfig) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Members {
+		s += z.Members[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z GroupGeneration) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -5717,34 +5838,6 @@ func (z *Histogram) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z HistoryID) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint32(o, uint32(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *HistoryID) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint32
-		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = HistoryID(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z HistoryID) Msgsize() (s int) {
-	s = msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z HistoryPoint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -5782,7 +5875,7 @@ func (z *HistoryPoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "History")
 				return
 			}
-			z.History = HistoryID(zb0003)
+			z.History = TimelineID(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -7551,7 +7644,7 @@ func (z *ListCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Fences) >= int(zb0004) {
 			z.Fences = (z.Fences)[:zb0004]
 		} else {
-			z.Fences = make([]Route, zb0004)
+			z.Fences = make([]GroupConfig, zb0004)
 		}
 		for za0002 := range z.Fences {
 			bts, err = z.Fences[za0002].UnmarshalMsg(bts)
@@ -10482,7 +10575,7 @@ func (z *PlacementHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "TransferHistory")
 				return
 			}
-			z.TransferHistory = HistoryID(zb0003)
+			z.TransferHistory = TimelineID(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -15018,99 +15111,6 @@ func (z Role) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Route) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint32(o, uint32(z.Group))
-	o = msgp.AppendUint64(o, uint64(z.Position))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
-	for za0001 := range z.Members {
-		o, err = z.Members[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Members", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Route) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Group")
-				return
-			}
-			z.Group = GroupID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Position")
-				return
-			}
-			z.Position = Position(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Members")
-			return
-		}
-		if cap(z.Members) >= int(zb0004) {
-			z.Members = (z.Members)[:zb0004]
-		} else {
-			z.Members = make([]Member, zb0004)
-		}
-		for za0001 := range z.Members {
-			bts, err = z.Members[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Members", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Route) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Members {
-		s += z.Members[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *SalvageReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -15277,7 +15277,7 @@ func (z *SavedGenerations) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Fences) >= int(zb0003) {
 			z.Fences = (z.Fences)[:zb0003]
 		} else {
-			z.Fences = make([]Route, zb0003)
+			z.Fences = make([]GroupConfig, zb0003)
 		}
 		for za0002 := range z.Fences {
 			bts, err = z.Fences[za0002].UnmarshalMsg(bts)
@@ -15673,34 +15673,6 @@ func (z *Splice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Splice) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Standing) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Standing(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Standing) Msgsize() (s int) {
-	s = msgp.Uint8Size
 	return
 }
 
@@ -16156,6 +16128,34 @@ func (z *SurvivorObject) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z TimelineID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TimelineID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = TimelineID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TimelineID) Msgsize() (s int) {
+	s = msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Timestamp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendInt64(o, int64(z))
@@ -16332,7 +16332,7 @@ func (z *TransferOrigin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "TransferHistory")
 				return
 			}
-			z.TransferHistory = HistoryID(zb0003)
+			z.TransferHistory = TimelineID(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -17099,7 +17099,7 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Routes) >= int(zb0003) {
 			z.Routes = (z.Routes)[:zb0003]
 		} else {
-			z.Routes = make([]Route, zb0003)
+			z.Routes = make([]GroupConfig, zb0003)
 		}
 		for za0002 := range z.Routes {
 			bts, err = z.Routes[za0002].UnmarshalMsg(bts)

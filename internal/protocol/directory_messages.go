@@ -138,7 +138,7 @@ type DirectoryPage struct {
 // An administrator may push only Orders.
 type DirectoryEntries struct {
 	Peers  []PeerRecord
-	Routes []Route
+	Routes []GroupConfig
 	Orders []SignedOrder
 	// OfferedDigests stands for entries that the sender would push. The reply is DirectoryDigests with those that
 	// the receiver needs. Any other reply asks for all.

@@ -101,7 +101,7 @@ func expectFixturesDecode(t *testing.T, path string) (names []string) {
 	t.Helper()
 	fixtures := readFixtures(t, path)
 	for _, value := range createEncodedStructs() {
-		name, form := GetMessageName(value), getEncodedForm(value)
+		name, form := getFixtureName(value), getEncodedForm(value)
 		fixture, exists := fixtures[name]
 		if !exists {
 			continue
@@ -116,7 +116,7 @@ func expectFixturesDecode(t *testing.T, path string) (names []string) {
 		}
 		actual := listFields(reflect.ValueOf(value), "")
 		isLost := func(expected string) bool { return !slices.Contains(actual, expected) }
-		if GetMessageName(value) != name || slices.ContainsFunc(strings.Fields(fixture.Fields), isLost) {
+		if getFixtureName(value) != name || slices.ContainsFunc(strings.Fields(fixture.Fields), isLost) {
 			t.Errorf("%s decodes to %T with the fields %v, expected %s", name, value, actual, fixture.Fields)
 		}
 	}
@@ -173,7 +173,7 @@ func TestCurrentStructsDecodeToTheSameFields(t *testing.T) {
 	}
 	names := expectFixturesDecode(t, currentFixturePath)
 	for _, value := range createEncodedStructs() {
-		if name := GetMessageName(value); !slices.Contains(names, name) {
+		if name := getFixtureName(value); !slices.Contains(names, name) {
 			t.Errorf("%s has no fixture for %s: run the test with -update-fixtures", currentFixturePath, name)
 		}
 	}
@@ -183,7 +183,7 @@ func writeCurrentFixtures(t *testing.T) {
 	fixtures := map[string]structFixture{}
 	for _, value := range createEncodedStructs() {
 		fillFields(reflect.ValueOf(value).Elem(), new(uint8))
-		fixtures[GetMessageName(value)] = structFixture{
+		fixtures[getFixtureName(value)] = structFixture{
 			Encoded: Encode(getEncodedForm(value)), Fields: strings.Join(listFields(reflect.ValueOf(value), ""), " "),
 		}
 	}
@@ -217,4 +217,12 @@ func TestVersion1EnumsKeepTheirValues(t *testing.T) {
 	if roles := []Role{RolePeer, RoleReader, RoleWriter, RoleAdministrator}; !slices.Equal(roles, []Role{1, 2, 4, 8}) {
 		t.Errorf("the roles have the values %d, expected 1, 2, 4 and 8", roles)
 	}
+}
+
+// getFixtureName returns the name that a type had when its fixtures were written.
+func getFixtureName(value Message) string {
+	if _, isRenamed := value.(*GroupConfig); isRenamed {
+		return "Route"
+	}
+	return GetMessageName(value)
 }

@@ -104,7 +104,7 @@ func (s *frameScanner) scanMessage(input []byte, depth int) (rest []byte, err er
 
 // mayAdmit also admits sender as a revoked one, because its revocation may arrive before Authorize runs.
 func (r registration) mayAdmit(sender Caller) bool {
-	revoked := Caller{Role: sender.Role, Standing: StandingRevoked}
+	revoked := Caller{Role: sender.Role, Standing: CredentialRevoked}
 	return r.roles&sender.Role != 0 && (r.admitsStanding(sender) || r.admitsStanding(revoked))
 }
 

@@ -88,7 +88,7 @@ func TestFrameCostsASmallMultipleOfItsSize(t *testing.T) {
 }
 
 func TestDeniedRequestIsNotDecoded(t *testing.T) {
-	senders := []Caller{{Role: RoleReader}, {Role: RoleAdministrator, Standing: StandingRevoked}, {Role: RoleWriter, Standing: StandingExpired}, {Role: RolePeer, Standing: StandingRevoked}}
+	senders := []Caller{{Role: RoleReader}, {Role: RoleAdministrator, Standing: CredentialRevoked}, {Role: RoleWriter, Standing: CredentialExpired}, {Role: RolePeer, Standing: CredentialRevoked}}
 	visitLargeFrames(func(message Message, list reflect.Value, encoded []byte) {
 		for _, sender := range senders {
 			if Authorize(sender, message) == nil {
@@ -139,10 +139,10 @@ func TestFrameWithDeeplyNestedUnknownFieldIsRefused(t *testing.T) {
 }
 
 func FuzzDecodeRequestFrame(f *testing.F) {
-	f.Add(Encode(Payload{Message: &GroupRequest{Body: Operation{Message: &PrepareStore{Items: make([]StoreItem, 2)}}}}), uint8(RoleReader), uint8(StandingValid))
-	f.Add(Encode(Payload{Message: &SalvageReport{Unrecorded: make([]Label, 2)}}), uint8(RolePeer), uint8(StandingExpired))
+	f.Add(Encode(Payload{Message: &GroupRequest{Body: Operation{Message: &PrepareStore{Items: make([]StoreItem, 2)}}}}), uint8(RoleReader), uint8(CredentialValid))
+	f.Add(Encode(Payload{Message: &SalvageReport{Unrecorded: make([]Label, 2)}}), uint8(RolePeer), uint8(CredentialExpired))
 	f.Fuzz(func(t *testing.T, encoded []byte, role, standing uint8) {
-		sender := Caller{Role: Role(role), Standing: Standing(standing)}
+		sender := Caller{Role: Role(role), Standing: CredentialStatus(standing)}
 		var checked, complete Payload
 		if DecodeRequestFrame(encoded, sender, &checked) != nil || Authorize(sender, checked.Message) != nil {
 			return

@@ -99,17 +99,17 @@ func (p Position) GetGeneration() Generation { return Generation(p >> positionIn
 // GetIndex returns the Raft index part of the position.
 func (p Position) GetIndex() uint64 { return uint64(p) & (1<<positionIndexBits - 1) }
 
-// HistoryID distinguishes the commands that two histories of a group have at one Position after a rollback.
-// It is random for each leadership, and at most MaxHistoryID. Zero means unknown.
-type HistoryID uint32
+// TimelineID distinguishes the commands that two histories of a group have at one Position after a rollback.
+// It is random for each leadership, and at most MaxTimelineID. Zero means unknown.
+type TimelineID uint32
 
-// MaxHistoryID is the highest value that fits in a label on the disk.
-const MaxHistoryID HistoryID = 1<<20 - 1
+// MaxTimelineID is the highest value that fits in a label on the disk.
+const MaxTimelineID TimelineID = 1<<20 - 1
 
 // HistoryPoint identifies a committed command among all histories of a group.
 type HistoryPoint struct {
 	Position Position
-	History  HistoryID
+	History  TimelineID
 }
 
 // TransferID is the Position of the entry that prepared a transfer.

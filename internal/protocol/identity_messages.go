@@ -6,7 +6,7 @@ import "cmp"
 var identityRegistrations = []registration{
 	register[GetOwnRecord](142, RolePeer),
 	register[OwnRecord](143, noRoles),
-	register[AnnounceRecord](144, RolePeer).admitRestricted(StandingExpired),
+	register[AnnounceRecord](144, RolePeer).admitRestricted(CredentialExpired),
 	register[Instance](145, RolePeer),
 }
 

@@ -118,7 +118,7 @@ type ListCopies struct {
 	Groups []GroupID
 	// Fences are the routes of recovering groups. Before it lists, the peer saves them, and so stops
 	// accepting the copy statuses of earlier generations. It omits their copies whose wipe has begun.
-	Fences []Route
+	Fences []GroupConfig
 }
 
 // ListedCopy is a copy whose key is on a peer's disk.

@@ -26,7 +26,7 @@ type GroupRequest struct {
 type GroupResponse struct {
 	Leader  PeerID   // Zero if unknown.
 	Applied Position // The position that the answering replica has applied.
-	Route   Route
+	Route   GroupConfig
 	Body    Operation
 	// Contacts tells a client without the directory how to reach the peers that the response names.
 	Contacts []PeerRecord
@@ -138,7 +138,7 @@ type TransferOrigin struct {
 	Transfer TransferID
 	Command  HistoryPoint
 	// TransferHistory is that of the command that prepared Transfer, if Command is a later one.
-	TransferHistory HistoryID
+	TransferHistory TimelineID
 }
 
 // GetVersionOrigin returns the earliest command of o that follows the commit of version, if it has one.
@@ -234,7 +234,7 @@ type CheckTransfer struct {
 
 // CheckedTransfer is the reply to CheckTransfer.
 type CheckedTransfer struct {
-	History HistoryID // Of the command that prepared the transfer.
+	History TimelineID // Of the command that prepared the transfer.
 }
 
 // GetPlacementHints asks the leader for PlacementHints. Its fields are only for base_format.go.
@@ -250,10 +250,10 @@ type PlacementHints struct {
 	BatchLimit int // Preferred maximum number of objects in one transfer.
 	// Collector is the receiver of the group's last small batch, or zero.
 	Collector       PeerID
-	CollectorRoom   int       // Number of objects that would fill the collector's batch.
-	FairByteCount   int64     // Estimated mean number of bytes per peer.
-	EligibleCount   int       // The peers over which the means are taken.
-	TransferHistory HistoryID // Only for base_format.go.
+	CollectorRoom   int        // Number of objects that would fill the collector's batch.
+	FairByteCount   int64      // Estimated mean number of bytes per peer.
+	EligibleCount   int        // The peers over which the means are taken.
+	TransferHistory TimelineID // Only for base_format.go.
 }
 
 // GetGroupStatus returns GroupStatus after a ReadIndex round.

@@ -4,10 +4,10 @@ import "strings"
 
 // reachabilityRegistrations uses kinds 150 to 169. An expired peer keeps its relays, so that it can be renewed.
 var reachabilityRegistrations = []registration{
-	register[DialBack](150, allRoles).admitRestricted(StandingExpired),
+	register[DialBack](150, allRoles).admitRestricted(CredentialExpired),
 	register[DialBackResult](151, noRoles),
-	register[AttachRelay](152, RolePeer).admitRestricted(StandingExpired),
-	register[OfferRelayLeg](153, RolePeer).admitRestricted(StandingExpired),
+	register[AttachRelay](152, RolePeer).admitRestricted(CredentialExpired),
+	register[OfferRelayLeg](153, RolePeer).admitRestricted(CredentialExpired),
 	register[Splice](154, allRoles),
 	register[Introduce](155, RolePeer),
 	register[RelayLegDemand](156, noRoles),

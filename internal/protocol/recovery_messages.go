@@ -42,7 +42,7 @@ type ClaimGrants struct {
 // SavedGenerations is the body of a peer's generation files.
 type SavedGenerations struct {
 	Claims        []GenerationClaim // The last one granted for each group, in group order.
-	Fences        []Route           // A route of the latest fenced generation of each group, in group order.
+	Fences        []GroupConfig     // A route of the latest fenced generation of each group, in group order.
 	HasLostClaims bool              // As in ClaimGrants.
 }
 

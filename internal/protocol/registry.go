@@ -12,9 +12,9 @@ type kind uint8
 
 type registration struct {
 	kind      kind
-	roles     Role          // The roles that may send the message as a request.
-	standings Standing      // The restricted standings in which they may.
-	format    FormatVersion // The version that introduced the message.
+	roles     Role             // The roles that may send the message as a request.
+	standings CredentialStatus // The restricted standings in which they may.
+	format    FormatVersion    // The version that introduced the message.
 	create    func() Message
 }
 
@@ -30,17 +30,17 @@ var custodyRegistrations = []registration{
 	register[Error](1, noRoles),
 	register[Done](2, noRoles),
 	register[Ping](3, allRoles),
-	register[GroupRequest](4, allRoles).admitRestricted(StandingRevoked),
+	register[GroupRequest](4, allRoles).admitRestricted(CredentialRevoked),
 	register[GroupResponse](5, noRoles),
 
-	register[PrepareHandoff](10, RolePeer).admitRestricted(StandingRevoked),
+	register[PrepareHandoff](10, RolePeer).admitRestricted(CredentialRevoked),
 	register[PrepareStore](11, storeRoles),
 	register[Prepared](12, noRoles),
 	register[Commit](13, RolePeer),
 	register[Outcome](14, noRoles),
-	register[Abort](15, RolePeer|storeRoles).admitRestricted(StandingRevoked),
+	register[Abort](15, RolePeer|storeRoles).admitRestricted(CredentialRevoked),
 	register[Delete](16, writerRoles),
-	register[ReportDamage](17, RolePeer).admitRestricted(StandingRevoked),
+	register[ReportDamage](17, RolePeer).admitRestricted(CredentialRevoked),
 	register[ConfirmWipes](18, noRoles),
 	register[Adopt](19, RoleAdministrator),
 	register[Describe](20, RoleAdministrator),
@@ -55,19 +55,19 @@ var custodyRegistrations = []registration{
 	register[Record](34, noRoles),
 	register[ListRecords](35, readerRoles),
 	register[RecordPage](36, noRoles),
-	register[CheckCopies](37, RolePeer|RoleAdministrator).admitRestricted(StandingRevoked),
+	register[CheckCopies](37, RolePeer|RoleAdministrator).admitRestricted(CredentialRevoked),
 	register[CopyStatuses](38, noRoles),
-	register[GetPlacementHints](39, RolePeer).admitRestricted(StandingRevoked),
+	register[GetPlacementHints](39, RolePeer).admitRestricted(CredentialRevoked),
 	register[PlacementHints](40, noRoles),
 	register[GetGroupStatus](41, readerRoles),
 	register[GroupStatus](42, noRoles),
 	register[GetEvents](43, readerRoles),
 	register[EventPage](44, noRoles),
 
-	register[Offer](50, RolePeer).admitRestricted(StandingRevoked),
+	register[Offer](50, RolePeer).admitRestricted(CredentialRevoked),
 	register[Recheck](51, RolePeer),
 	register[CopyNotification](52, RolePeer),
-	register[StreamHeader](53, RolePeer|storeRoles).admitRestricted(StandingRevoked),
+	register[StreamHeader](53, RolePeer|storeRoles).admitRestricted(CredentialRevoked),
 	register[ReadRequest](54, readerRoles),
 	register[ReadHeader](55, noRoles),
 	register[ProbeTransfer](56, RolePeer),
@@ -85,11 +85,11 @@ var custodyRegistrations = []registration{
 	register[CreateReplica](68, RolePeer),
 	register[Member](69, noRoles),
 	register[RecoverGroup](70, RoleAdministrator),
-	register[Route](71, noRoles),
+	register[GroupConfig](71, noRoles),
 
-	register[CheckTransfer](72, RolePeer).admitRestricted(StandingRevoked).since(FormatVersioned),
+	register[CheckTransfer](72, RolePeer).admitRestricted(CredentialRevoked).since(FormatVersioned),
 	register[CheckedTransfer](73, noRoles).since(FormatVersioned),
-	register[CheckUnlabelledBytes](74, RolePeer).admitRestricted(StandingRevoked).since(FormatVersioned),
+	register[CheckUnlabelledBytes](74, RolePeer).admitRestricted(CredentialRevoked).since(FormatVersioned),
 	register[UnlabelledBytesStatus](75, noRoles).since(FormatVersioned),
 	register[DeclareFork](76, noRoles).since(FormatVersioned),
 }
@@ -115,7 +115,7 @@ func Authorize(caller Caller, message Message) *Error {
 	}
 	entry := registrationsByType[reflect.TypeOf(message)]
 	if !entry.admitsStanding(caller) {
-		return NewStandingDenial(caller)
+		return NewCredentialDenial(caller)
 	}
 	if entry.roles&caller.Role == 0 {
 		return NewError(CodeDenied, "role %s of %s does not permit %s", caller.Role, caller.ID, GetMessageName(message))

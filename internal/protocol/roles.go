@@ -42,7 +42,7 @@ func (r Role) String() string { return getEnumName(roleNames, r) }
 type Caller struct {
 	ID       PeerID
 	Role     Role
-	Standing Standing
+	Standing CredentialStatus
 }
 
 func getEnumName[Enum ~uint8](names map[Enum]string, value Enum) string {

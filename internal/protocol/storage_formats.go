@@ -3,7 +3,7 @@ package protocol
 // LedgerSnapshot is the complete state of one group's ledger.
 type LedgerSnapshot struct {
 	Applied          Position
-	Route            Route
+	Route            GroupConfig
 	Records          []Record
 	Transfers        []PendingTransfer
 	Outcomes         []RequestOutcome // Oldest first.

@@ -4,10 +4,10 @@ import "time"
 
 // viewRegistrations uses kinds 105 to 119.
 var viewRegistrations = []registration{
-	register[GetView](105, allRoles).admitRestricted(StandingRevoked),
+	register[GetView](105, allRoles).admitRestricted(CredentialRevoked),
 	register[View](106, noRoles),
 	register[Revocation](107, noRoles),
-	register[SalvageReport](108, RolePeer).admitRestricted(StandingRevoked),
+	register[SalvageReport](108, RolePeer).admitRestricted(CredentialRevoked),
 	register[GetSalvageReport](109, RoleAdministrator),
 }
 
@@ -43,7 +43,7 @@ type View struct {
 	Epoch          time.Duration
 	RotationPaused bool
 	Generations    []GroupGeneration // Of every group that was recovered.
-	Routes         []Route
+	Routes         []GroupConfig
 	Witnesses      []PeerRecord // The contacts of the members of Routes.
 	Retired        []PeerID     // Those of GetView.Peers that have left or are revoked.
 	// Contacts are peers to ask in the future. They depend on the caller's ID, so asking again reveals no others.

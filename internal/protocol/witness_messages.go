@@ -9,15 +9,15 @@ type Member struct {
 	IsLearner bool
 }
 
-// Route is a committed configuration of a group. The route with the higher Position is newer.
-type Route struct {
+// GroupConfig is a committed configuration of a group. The route with the higher Position is newer.
+type GroupConfig struct {
 	Group    GroupID
 	Position Position
 	Members  []Member
 }
 
 // FindPeer returns the member that runs on a peer.
-func (r Route) FindPeer(peer PeerID) (Member, bool) {
+func (r GroupConfig) FindPeer(peer PeerID) (Member, bool) {
 	for _, member := range r.Members {
 		if member.Peer == peer {
 			return member, true
@@ -27,13 +27,13 @@ func (r Route) FindPeer(peer PeerID) (Member, bool) {
 }
 
 // HasPeer reports whether a member runs on a peer.
-func (r Route) HasPeer(peer PeerID) bool {
+func (r GroupConfig) HasPeer(peer PeerID) bool {
 	_, found := r.FindPeer(peer)
 	return found
 }
 
 // FindReplica returns the member with a replica ID.
-func (r Route) FindReplica(replica ReplicaID) (Member, bool) {
+func (r GroupConfig) FindReplica(replica ReplicaID) (Member, bool) {
 	for _, member := range r.Members {
 		if member.Replica == replica {
 			return member, true
@@ -43,7 +43,7 @@ func (r Route) FindReplica(replica ReplicaID) (Member, bool) {
 }
 
 // CountVoters returns the number of members that are not learners.
-func (r Route) CountVoters() int {
+func (r GroupConfig) CountVoters() int {
 	count := 0
 	for _, member := range r.Members {
 		if !member.IsLearner {
@@ -115,7 +115,7 @@ type PollReplica struct {
 // ReplicaState describes the answering peer's replica. Replica is zero if it has none.
 type ReplicaState struct {
 	Replica              ReplicaID
-	Route                Route // The newest durably applied configuration.
+	Route                GroupConfig // The newest durably applied configuration.
 	LastTerm             uint64
 	LastIndex            uint64
 	IsRetired            bool
@@ -184,7 +184,7 @@ type GenerationClaim struct {
 }
 
 // RecoverGroup makes a peer the only witness of a new generation, built from its surviving replica if it has one.
-// Repair then adds witnesses. That peer and more than half of all peers must have granted its claim. The reply is Route.
+// Repair then adds witnesses. That peer and more than half of all peers must have granted its claim. The reply is GroupConfig.
 type RecoverGroup struct {
 	Group       GroupID
 	Generation  Generation

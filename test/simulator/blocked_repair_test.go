@@ -346,7 +346,7 @@ func TestGroupOutlivesItsLeaderIfOnlyHalfHaveAppliedARemoval(t *testing.T) {
 	runPausedScript(t, minimalShape, func(c *cluster) {
 		leader, followers := c.getRoles()
 		removed, uninformed := followers[0], followers[2:]
-		hasApplied := func(h *host) bool { return !h.node.Witness.GetLedger(0).GetRoute().HasPeer(removed.record.ID) }
+		hasApplied := func(h *host) bool { return !h.node.Witness.GetLedger(0).GetGroupConfig().HasPeer(removed.record.ID) }
 		removed.setState(protocol.PeerDanger)
 		c.dropMessages(func(from, to *host, _ protocol.Message) bool {
 			return from == leader && slices.Contains(uninformed, to) && hasApplied(leader)

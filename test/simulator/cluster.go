@@ -60,7 +60,7 @@ type cluster struct {
 	shape
 	archive          directory.Archive
 	bootstrapMembers []protocol.PeerRecord
-	bootstrapRoutes  []protocol.Route
+	bootstrapRoutes  []protocol.GroupConfig
 
 	hosts     []*host
 	hostsByID map[protocol.PeerID]*host
@@ -136,7 +136,7 @@ func (c *cluster) createTable(contacts []protocol.PeerRecord) *directory.Table {
 		table.Peers.MergePeer(record)
 	}
 	for _, route := range c.bootstrapRoutes {
-		table.Routes.MergeRoute(route)
+		table.Routes.MergeGroupConfig(route)
 	}
 	return table
 }

@@ -59,7 +59,7 @@ func (c *cluster) checkGroups() error {
 		for _, member := range route.Members {
 			h := c.hostsByID[member.Peer]
 			applied := h.node.Witness.GetLedger(route.Group)
-			if !h.isRunning() || applied == nil || applied.GetRoute().Position != route.Position {
+			if !h.isRunning() || applied == nil || applied.GetGroupConfig().Position != route.Position {
 				return fmt.Errorf("member %s of route %+v has not caught up", h, route)
 			}
 			replicaCounts[member.Peer]++

@@ -34,7 +34,7 @@ func compareCopyKeys(left, right copyKey) int {
 type storedCopy struct {
 	label           protocol.Label
 	storedAt        protocol.Timestamp
-	history         protocol.HistoryID
+	history         protocol.TimelineID
 	isCorrupt       bool
 	isTruncated     bool // The corruption shows in a listing.
 	hasDamagedLabel bool // Beyond repair. The peer notices that at its next start.
@@ -207,7 +207,7 @@ func (d *disk) Wipe(_ protocol.GroupID, copies []protocol.CopyRef, done func(err
 }
 
 // writeCopies makes the labelled copies durable and readable.
-func (d *disk) writeCopies(labels []protocol.Label, history protocol.HistoryID, done func(error)) {
+func (d *disk) writeCopies(labels []protocol.Label, history protocol.TimelineID, done func(error)) {
 	var effects []func()
 	storedAt := d.host.process.GetWallTime()
 	for _, label := range labels {

@@ -83,7 +83,7 @@ func (i *injector) admitWaitingReplicas() {
 
 // hasTrustedMajority reports whether most voters of each known route of group can elect a leader without the administrator.
 func (c *cluster) hasTrustedMajority(group protocol.GroupID) bool {
-	return !slices.ContainsFunc(c.listKnownRoutes(), func(route protocol.Route) bool {
+	return !slices.ContainsFunc(c.listKnownRoutes(), func(route protocol.GroupConfig) bool {
 		trustedCount := 0
 		for _, member := range route.Members {
 			h := c.hostsByID[member.Peer]
@@ -107,18 +107,18 @@ func (i *injector) describeLoss(victim *host) *diskLoss {
 
 // isRepaired reports whether no witness still counts on a replica of the lost disk.
 func (i *injector) isRepaired(loss *diskLoss) bool {
-	return loss == nil || !slices.ContainsFunc(i.listKnownRoutes(), func(route protocol.Route) bool {
+	return loss == nil || !slices.ContainsFunc(i.listKnownRoutes(), func(route protocol.GroupConfig) bool {
 		return slices.ContainsFunc(route.Members, func(member protocol.Member) bool { return slices.Contains(loss.replicas, member.Replica) })
 	})
 }
 
 // listKnownRoutes returns each group's committed route, and the routes that its members have applied.
-func (c *cluster) listKnownRoutes() (routes []protocol.Route) {
+func (c *cluster) listKnownRoutes() (routes []protocol.GroupConfig) {
 	for _, state := range c.oracle.groups {
 		routes = append(routes, state.route)
 		for _, member := range state.route.Members {
 			if applied := c.hostsByID[member.Peer].node.Witness.GetLedger(state.route.Group); applied != nil {
-				routes = append(routes, applied.GetRoute())
+				routes = append(routes, applied.GetGroupConfig())
 			}
 		}
 	}

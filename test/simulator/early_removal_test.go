@@ -53,7 +53,7 @@ func TestWitnessInDangerWaitsForASnapshotOnlyIfItsGroupNeedsIt(t *testing.T) {
 					h.startPeer()
 				}
 				c.waitForCondition(time.Minute, "the witnesses are replaced", func() bool {
-					return countEmpty() == len(evacuating) && leader.node.Witness.GetLedger(0).GetRoute().CountVoters() == testCase.witnessCount
+					return countEmpty() == len(evacuating) && leader.node.Witness.GetLedger(0).GetGroupConfig().CountVoters() == testCase.witnessCount
 				})
 			})
 		})

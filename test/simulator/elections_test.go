@@ -122,7 +122,7 @@ func TestFollowersElectALeaderAlthoughOnlyOneHasAppliedARemoval(t *testing.T) {
 		c.proposeEntry(leader)
 		c.dropMessages(func(from, to *host, _ protocol.Message) bool { return from == leader && to == uninformed })
 		deliverAcknowledgements()
-		countVoters := func(h *host) int { return h.node.Witness.GetLedger(0).GetRoute().CountVoters() }
+		countVoters := func(h *host) int { return h.node.Witness.GetLedger(0).GetGroupConfig().CountVoters() }
 		c.waitForCondition(2*time.Second, "one follower has applied the removal", func() bool { return countVoters(informed) == 3 })
 		c.assertTrue(countVoters(uninformed) == 4, "both followers have applied the removal")
 		leader.crashPeer(false)

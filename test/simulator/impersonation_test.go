@@ -20,7 +20,7 @@ func TestNoPeerReportsDamageInTheNameOfARevokedOne(t *testing.T) {
 		s.publishOrder(protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{holder.record.ID, others[1].record.ID}})
 		c.RunFor(5 * time.Second)
 		request := &protocol.GroupRequest{
-			Origin: protocol.Caller{ID: holder.record.ID, Role: protocol.RolePeer, Standing: protocol.StandingRevoked},
+			Origin: protocol.Caller{ID: holder.record.ID, Role: protocol.RolePeer, Standing: protocol.CredentialRevoked},
 			Body: protocol.Operation{Message: &protocol.ReportDamage{
 				Damage: protocol.CodeMissing, Copies: []protocol.CopyRef{c.oracle.objects[c.objects[0]].record.Label.GetRef()},
 			}},

@@ -74,7 +74,7 @@ var holderMutations = []mutation{
 	},
 	{
 		name: "listing sets no fence", file: "core/holder/reconcile.go", tests: "LateCopyStatus",
-		original: "r.table.Routes.MergeRoute(route)", replacement: "",
+		original: "r.table.Routes.MergeGroupConfig(route)", replacement: "",
 	},
 	{
 		name: "damage not reported after an adoption", file: "core/holder/reconcile.go", tests: "AdoptedCorruptCopy",

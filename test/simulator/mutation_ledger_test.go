@@ -31,11 +31,11 @@ var ledgerMutations = []mutation{
 	},
 	{
 		name: "diverged histories are not compared", file: "core/ledger/recoverystate/merge.go", tests: "DivergedHistorySeeds",
-		original: "s.versions.compareGenerations(page.Histories)", replacement: "_ = page.Histories", ignoresHistoryIDs: true,
+		original: "s.versions.compareGenerations(page.Histories)", replacement: "_ = page.Histories", ignoresTimelineIDs: true,
 	},
 	{
 		name: "copy is wiped before the other history is merged", file: "core/ledger/recoverystate/fork_awaited.go", tests: "DivergedHistorySeeds",
-		original: "return s.IsAwaitingWitness() &&", replacement: "return false &&", ignoresHistoryIDs: true,
+		original: "return s.IsAwaitingWitness() &&", replacement: "return false &&", ignoresTimelineIDs: true,
 	},
 	{
 		name: "unconfirmed delete wipes", file: "core/ledger/recoverystate/versions.go", tests: "TruncatedDelete",

@@ -80,7 +80,7 @@ var multiraftMutations = []mutation{
 	{
 		name: "removed witness deletes its replica at once", file: "core/multiraft/replica.go", tests: "RemovedWitness",
 		original:    "r.node.ApplyConfChange(applied.change)",
-		replacement: "r.node.ApplyConfChange(applied.change)\nif _, isMember := r.getRoute().FindReplica(r.id); !isMember { r.host.reactor.Defer(func() { r.host.deleteReplica(r) }) }",
+		replacement: "r.node.ApplyConfChange(applied.change)\nif _, isMember := r.getGroupConfig().FindReplica(r.id); !isMember { r.host.reactor.Defer(func() { r.host.deleteReplica(r) }) }",
 	},
 	{
 		name: "recovery applies uncommitted entries", file: "core/multiraft/superseded.go", tests: "DeposedLeaderIgnores",

@@ -15,7 +15,7 @@ var recoveryMutations = []mutation{
 	},
 	{
 		name: "silence of a survivor behind the route wipes", file: "core/recovery/forks.go", tests: "SurvivorBehindTheRoute",
-		original: " || p.isRouteUnreached()", replacement: "", ignoresHistoryIDs: true,
+		original: " || p.isRouteUnreached()", replacement: "", ignoresTimelineIDs: true,
 	},
 	{
 		name: "uncommitted copy of an evacuation is not offered", file: "core/recovery/candidates.go", tests: "InterruptedEvacuation",

@@ -21,12 +21,12 @@ type mutation struct {
 	name, file, original, replacement string
 	// tests selects the tests that must catch the bug. Empty means the random seeds.
 	tests string
-	// ignoresHistoryIDs is set for a rule that only the copies of earlier releases need. The test then runs with withoutHistoryIDs.
-	ignoresHistoryIDs bool
+	// ignoresTimelineIDs is set for a rule that only the copies of earlier releases need. The test then runs with withoutTimelineIDs.
+	ignoresTimelineIDs bool
 }
 
-// withoutHistoryIDs removes the evidence of a fork that history IDs give a recovery.
-var withoutHistoryIDs = []mutation{
+// withoutTimelineIDs removes the evidence of a fork that history IDs give a recovery.
+var withoutTimelineIDs = []mutation{
 	{file: "core/ledger/recoverystate/fork_timelines.go", original: "!s.HasExtendedMetadata() || origin.History == 0 ||", replacement: "true ||"},
 	{file: "core/ledger/generations.go", original: "InheritSpans(projected.ledger.timeline.GetSpans(),", replacement: "InheritSpans(nil,"},
 	{file: "core/multiraft/foreign_copies.go", original: "return rolledBackCount >", replacement: "return false && rolledBackCount >"},
@@ -94,8 +94,8 @@ func TestMutationsAreCaught(t *testing.T) {
 				tests = "TestSeeds"
 			}
 			newTestCommand := func(applied ...mutation) *exec.Cmd {
-				if m.ignoresHistoryIDs {
-					applied = append(applied, withoutHistoryIDs...)
+				if m.ignoresTimelineIDs {
+					applied = append(applied, withoutTimelineIDs...)
 				}
 				return exec.CommandContext(t.Context(),
 					"go", "test", "-overlay", writeCombinedOverlay(t, applied...), "-vet=off", ".", "-run", tests, "-seed-count", "2000")
@@ -107,7 +107,7 @@ func TestMutationsAreCaught(t *testing.T) {
 			}
 			// This executable has no mutation.
 			baseline := exec.CommandContext(t.Context(), os.Args[0], "-test.run", tests, "-first-seed", string(failure[1]), "-seed-count", "1")
-			if m.ignoresHistoryIDs {
+			if m.ignoresTimelineIDs {
 				baseline = newTestCommand() // Every seed runs, because history IDs hide a defect of this rule from the ordinary run.
 			}
 			if output, err := baseline.CombinedOutput(); err != nil {

@@ -63,7 +63,7 @@ type groupState struct {
 	// ledger belongs to the replica that applied position first. It cannot advance without the oracle seeing it.
 	ledger           *ledger.Ledger
 	position         protocol.Position
-	route            protocol.Route
+	route            protocol.GroupConfig
 	objects          []*objectState // Those that exist.
 	applied          map[protocol.Position]appliedState
 	prepared         map[protocol.TransferID]protocol.PendingTransfer
@@ -134,7 +134,7 @@ func (o *oracle) watchReplicas(h *host) {
 			o.cluster.failRun("log divergence: peer %s applied %+v at position %d of group %d, another replica %+v", h, actual, position, group, expected)
 		}
 		state.applied[position] = actual
-		o.checkBootstrapMember(state, applied.GetRoute())
+		o.checkBootstrapMember(state, applied.GetGroupConfig())
 		o.advanceGroup(h, state, applied)
 	})
 }
@@ -171,7 +171,7 @@ func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger
 		o.checkPendingTransfer(pending)
 		state.recordPrepared(pending)
 	}
-	if route := applied.GetRoute(); route.Position != state.route.Position {
+	if route := applied.GetGroupConfig(); route.Position != state.route.Position {
 		state.route = route
 		o.cluster.recordEvent("configuration change", "route", route)
 		o.cluster.observeStep(stepMembersChanged, h)
@@ -295,7 +295,7 @@ func (o *oracle) recordDurableCopy(h *host, ref protocol.CopyRef) {
 
 // isUninformed reports whether a host was given up, and does not know it. The clients' history judges what it does.
 func (h *host) isUninformed() bool {
-	return h.isGivenUp && !h.table.Orders.IsRevoked(h.record.ID) && h.table.Routes.GetRoute(0).Position.GetGeneration() == 0
+	return h.isGivenUp && !h.table.Orders.IsRevoked(h.record.ID) && h.table.Routes.GetGroupConfig(0).Position.GetGeneration() == 0
 }
 
 // checkWipe checks that a copy is neither current nor pending, and can never become either.

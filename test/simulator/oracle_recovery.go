@@ -129,7 +129,7 @@ func (o *oracle) isLastCopy(h *host, ref protocol.CopyRef) bool {
 	for _, key := range slices.Backward(o.versionCopies[getVersionKey(ref)]) {
 		isCounted := o.durableCopies[key].disk.checkCopy(protocol.CopyRef{Object: key.object, Transfer: key.transfer}) == protocol.CodeOK
 		if !isCounted && o.lostCopies[key] {
-			isCounted = o.verifiedCopies[key] && protocol.Position(key.transfer).GetGeneration() >= h.table.Routes.GetRoute(o.cluster.getGroup(key.object)).Position.GetGeneration()
+			isCounted = o.verifiedCopies[key] && protocol.Position(key.transfer).GetGeneration() >= h.table.Routes.GetGroupConfig(o.cluster.getGroup(key.object)).Position.GetGeneration()
 		}
 		if isCounted && key != getCopyKey(ref) {
 			return false
@@ -178,7 +178,7 @@ func getCopyStatus(state *ledger.Ledger, ref protocol.CopyRef) protocol.CopyStat
 }
 
 // checkBootstrapMember checks that a generation is started only once.
-func (o *oracle) checkBootstrapMember(state *groupState, route protocol.Route) {
+func (o *oracle) checkBootstrapMember(state *groupState, route protocol.GroupConfig) {
 	generation := route.Position.GetGeneration()
 	if generation == 0 || route.Position.GetIndex() != 1 {
 		return

@@ -54,7 +54,7 @@ func (m *costMeter) measurePhase(name string, duration time.Duration, runDisturb
 	start, table := m.GetNow(), m.hosts[m.peerCount-1].table // No storm switches this peer off.
 	orderCount, positions := table.Orders.GetOrderCount(), map[protocol.GroupID]protocol.Position{}
 	for _, group := range m.archive.ListGroupIDs() {
-		positions[group] = table.Routes.GetRoute(group).Position
+		positions[group] = table.Routes.GetGroupConfig(group).Position
 	}
 	m.current, m.kindSizes, m.isConnected, m.ObserveSend = peerCost{}, map[string]int{}, map[[2]protocol.PeerID]bool{}, m.countSend
 	runDisturbance()
@@ -79,7 +79,7 @@ func (m *costMeter) measurePhase(name string, duration time.Duration, runDisturb
 	m.t.Log(summary)
 	changedSize := len(table.EncodeOrders(orderCount))
 	for group, position := range positions {
-		if route := table.Routes.GetRoute(group); route.Position != position {
+		if route := table.Routes.GetGroupConfig(group); route.Position != position {
 			changedSize += len(protocol.Encode(&route))
 		}
 	}

@@ -67,7 +67,7 @@ func (o *progressOracle) areConnected(hosts ...*host) bool {
 }
 
 // listMajorities returns each smallest majority of voters that reach each other.
-func (o *progressOracle) listMajorities(route protocol.Route) (majorities [][]*host) {
+func (o *progressOracle) listMajorities(route protocol.GroupConfig) (majorities [][]*host) {
 	voters := slices.DeleteFunc(slices.Clone(route.Members), func(member protocol.Member) bool { return member.IsLearner })
 	for mask := range uint(1) << len(voters) {
 		if bits.OnesCount(mask) != len(voters)/2+1 {

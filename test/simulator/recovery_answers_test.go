@@ -162,7 +162,7 @@ func TestListedPeerKeepsItsFenceWithoutDirectoryOrGossip(t *testing.T) {
 		c.destroyWitnesses(c.listWitnesses()[0])
 		c.requirePlan().requireFinish()
 		holder.restartWithoutDirectory()
-		route := holder.table.Routes.GetRoute(0)
+		route := holder.table.Routes.GetGroupConfig(0)
 		c.assertTrue(route.Position.GetGeneration() == 1, "the holder has the route %+v, so it accepts the copy statuses of generation 0", route)
 	})
 }

@@ -22,13 +22,13 @@ func (c *cluster) assertLostStoreIsKept(stored []protocol.Record) {
 
 func TestSingleSurvivorOfAStoppedGroupWipesNoForeignCopy(t *testing.T) {
 	t.Parallel()
-	for _, hasHistoryID := range []bool{true, false} {
+	for _, hasTimelineID := range []bool{true, false} {
 		runScript(t, restoreShape, func(c *cluster) {
 			backups, stored := c.storeAfterBackup()
 			holder := c.hostsByID[stored[0].GetHolder()]
 			c.restoreBesideRunningPeers(backups, func() { c.prepareLaterStore(stored[0]) })
 			c.assertResult(c.readFirstObject(), resultRefused)
-			if c.destroyWitnesses(backups[0].host); !hasHistoryID {
+			if c.destroyWitnesses(backups[0].host); !hasTimelineID {
 				c.clearLabelHistories()
 				holder.restartPeer()
 			}

@@ -49,7 +49,7 @@ func TestCommandsOfEarlierRecoveryAreRefused(t *testing.T) {
 		suspended := c.listCandidates(holder)
 		c.destroyWitnesses()
 		c.recoverGroup(c.findRunningHost(holder))
-		suspended.table.Routes.MergeRoute(c.oracle.groups[0].route)
+		suspended.table.Routes.MergeGroupConfig(c.oracle.groups[0].route)
 		for _, command := range []protocol.Command{
 			&protocol.FinishRecovery{Generation: 1}, &protocol.RecordProgress{Generation: 1, OpensGroup: true},
 			&protocol.Adopt{Holder: holder.record.ID, Labels: holder.disk.listBatches()[0].Labels, Generation: 1},
@@ -82,12 +82,12 @@ func (c *cluster) startTwoGenerations() (replaced *host) {
 	})
 	first.runThrough(recovery.StepBootstrap)
 	c.holdMessages(func(from, to *host, _ protocol.Message) bool {
-		return from != nil && to != nil && from.table.Routes.GetRoute(0).Position.GetGeneration() == 2
+		return from != nil && to != nil && from.table.Routes.GetGroupConfig(0).Position.GetGeneration() == 2
 	})
 	removeCut := c.isolateHosts(replaced)
 	second := c.startRecovery(c.findRunningHost(replaced), recovery.Options{}).requireThrough(recovery.StepBootstrap)
 	second.process.Crash(true)
-	c.isolateHosts(c.hostsByID[second.table.Routes.GetRoute(0).Members[0].Peer])
+	c.isolateHosts(c.hostsByID[second.table.Routes.GetGroupConfig(0).Members[0].Peer])
 	c.passMessages()
 	removeCut()
 	deliverBootstrap()
@@ -151,7 +151,7 @@ func TestRecoveryAcrossSkippedGenerationKeepsAdoptedCopy(t *testing.T) {
 		c.destroyWitnesses()
 
 		survivor.process.Resume()
-		c.waitForCondition(time.Minute, "the survivor knows generation 1", func() bool { return survivor.table.Routes.GetRoute(0).Position.GetGeneration() == 1 })
+		c.waitForCondition(time.Minute, "the survivor knows generation 1", func() bool { return survivor.table.Routes.GetGroupConfig(0).Position.GetGeneration() == 1 })
 		c.recoverGroup(survivor)
 		// Generation 1 could also have adopted the copy of an aborted store, which no record makes a spare one.
 		aborted := protocol.CopyRef{Object: protocol.ObjectID{1}, Transfer: 2, Version: 2}
@@ -200,7 +200,7 @@ func TestLateCopyStatusOfLostGenerationDoesNotWipeAdoptedCopy(t *testing.T) {
 		})
 		c.assertTrue(c.RunUntil(time.Minute, func() bool { return isCopyStatusSent }), "the group never ordered the wipe")
 		// Only the listing tells the sender of the new generation, within the timeout of its check.
-		fence := protocol.Route{Position: protocol.NewPosition(1, 1), Members: []protocol.Member{{Peer: receiver.record.ID, Replica: 1}}}
+		fence := protocol.GroupConfig{Position: protocol.NewPosition(1, 1), Members: []protocol.Member{{Peer: receiver.record.ID, Replica: 1}}}
 		receiver.crashPeer(false)
 		c.destroyWitnesses()
 		removeCut := c.addCut(func(from, _ protocol.PeerID) bool { return from == sender.record.ID })

@@ -41,8 +41,8 @@ func (a *mockArchive) startPeer(id protocol.PeerID) {
 		request.Reply(&protocol.ClaimGrants{Codes: make([]protocol.Code, len(message.Claims))})
 	})
 	reactor.Handle(r, func(request reactor.Request, message *protocol.RecoverGroup) {
-		route := protocol.Route{Group: message.Group, Position: protocol.NewPosition(message.Generation, 1), Members: []protocol.Member{{Peer: id, Replica: 1}}}
-		a.ledgers[route.Group] = ledger.New(protocol.Route{})
+		route := protocol.GroupConfig{Group: message.Group, Position: protocol.NewPosition(message.Generation, 1), Members: []protocol.Member{{Peer: id, Replica: 1}}}
+		a.ledgers[route.Group] = ledger.New(protocol.GroupConfig{})
 		a.ledgers[route.Group].BeginGeneration(route, 0, ledger.UnconfirmedLog{})
 		request.Reply(&route)
 	})
@@ -96,7 +96,7 @@ func startMockArchive(t *testing.T) (a *mockArchive, awakeCount int) {
 	_, err := a.table.MergeOrder(signer.signOrder(revocation))
 	testassert.RequireNoError(t, err)
 	for _, route := range witness.PlanBootstrapRoutes(records, fullGroupCount, 5, a.Random) {
-		a.table.Routes.MergeRoute(route)
+		a.table.Routes.MergeGroupConfig(route)
 		a.isLost[route.Group] = len(slices.DeleteFunc(route.Members, func(member protocol.Member) bool { return isAwake[member.Peer] })) >= 3
 	}
 	return a, len(isAwake)

@@ -28,9 +28,9 @@ func (c *cluster) recoverGroup(bootstrapMember *host) *client {
 	c.requireGrant(administrator, bootstrapMember, replaced)
 	administrator.process.Run(func() {
 		request := &protocol.RecoverGroup{Generation: replaced + 1, AcceptsLostWrites: true}
-		reactor.Call(administrator.process.Reactor, bootstrapMember.record.ID, request, time.Second, func(route *protocol.Route, err error) {
+		reactor.Call(administrator.process.Reactor, bootstrapMember.record.ID, request, time.Second, func(route *protocol.GroupConfig, err error) {
 			c.assertNoError(err)
-			administrator.table.Routes.MergeRoute(*route)
+			administrator.table.Routes.MergeGroupConfig(*route)
 		})
 	})
 	_, err := requestGroup[*protocol.GroupStatus](c, administrator, &protocol.GetGroupStatus{})

@@ -259,7 +259,7 @@ func TestCommandWithoutConsentStartsNoGeneration(t *testing.T) {
 		c.destroyWitnesses(survivor)
 		run, code := c.requirePlan().requireThrough(recovery.StepClaim), protocol.CodeInternal
 		run.process.Run(func() {
-			reactor.Call(run.process.Reactor, survivor.record.ID, &protocol.RecoverGroup{Generation: 1}, time.Second, func(_ *protocol.Route, err error) {
+			reactor.Call(run.process.Reactor, survivor.record.ID, &protocol.RecoverGroup{Generation: 1}, time.Second, func(_ *protocol.GroupConfig, err error) {
 				code = protocol.GetCode(err)
 			})
 		})

@@ -264,7 +264,7 @@ func TestRemovedWitnessVotesUntilRemovalIsWidelyApplied(t *testing.T) {
 		removed.setState(protocol.PeerDanger)
 		// Only the removed witness learns from the leader that its removal has committed.
 		c.holdMessages(func(from, to *host, message protocol.Message) bool {
-			applied := leader.node.Witness.GetLedger(0).GetRoute()
+			applied := leader.node.Witness.GetLedger(0).GetGroupConfig()
 			isMember := applied.HasPeer(removed.record.ID)
 			return !isMember && from == leader && to != removed && hasRaftMessage(message)
 		})

@@ -104,7 +104,7 @@ func TestWitnessThatANewerRouteOmitsAnswersNoRequest(t *testing.T) {
 		route := c.oracle.groups[0].route
 		for _, h := range c.listHosts(func(h *host) bool { return h.disk.wasRestored }) {
 			var body protocol.Message
-			h.process.Run(func() { h.table.Routes.MergeRoute(route) })
+			h.process.Run(func() { h.table.Routes.MergeGroupConfig(route) })
 			caller := c.StartProcess(protocol.Caller{ID: firstClientID, Role: protocol.RoleReader}, "")
 			caller.Run(func() {
 				request := &protocol.GroupRequest{Body: protocol.Operation{Message: &protocol.ReadReplica{}}}

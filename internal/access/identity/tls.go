@@ -56,7 +56,7 @@ func (i *Identity) newClient(conn *helloWriter, checkServer func(Description) er
 }
 
 // NewServer returns the TLS server of a connection from which ReadHello has read hello. It accepts
-// each certificate of the archive, also an expired one: the caller must determine the protocol.Standing.
+// each certificate of the archive, also an expired one: the caller must determine the protocol.CredentialStatus.
 func (i *Identity) NewServer(conn net.Conn, hello Hello) *tls.Conn {
 	config := i.newConfig(func(Description) error { return nil })
 	config.ClientAuth = tls.RequireAnyClientCert

@@ -95,7 +95,7 @@ func (t *Table) getEntryDigest(key entryKey) digest {
 		record, _ := t.Peers.GetPeer(protocol.PeerID(key.index))
 		return hashPeer(&record)
 	case ChangeRoute:
-		return hashRoute(t.Routes.GetRoute(protocol.GroupID(key.index)))
+		return hashRoute(t.Routes.GetGroupConfig(protocol.GroupID(key.index)))
 	default:
 		return t.Orders.stored[key.index].digest
 	}
@@ -111,7 +111,7 @@ func (t *Table) appendEntry(entries *protocol.DirectoryEntries, key entryKey) in
 		}
 		return record.Msgsize()
 	case ChangeRoute:
-		route := t.Routes.GetRoute(protocol.GroupID(key.index))
+		route := t.Routes.GetGroupConfig(protocol.GroupID(key.index))
 		entries.Routes = append(entries.Routes, route)
 		return route.Msgsize()
 	default:
@@ -151,7 +151,7 @@ func hashPeer(record *protocol.PeerRecord) digest {
 	return hashBytes(append(buffer, record.Fault...))
 }
 
-func hashRoute(route protocol.Route) digest {
+func hashRoute(route protocol.GroupConfig) digest {
 	buffer := binary.BigEndian.AppendUint32(make([]byte, 0, 160), uint32(route.Group))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(route.Position))
 	for _, member := range route.Members {

@@ -158,7 +158,7 @@ func (e *exchange) pullPages(parts []protocol.BucketPart, offset int) {
 		}
 		visitDigests(&page.Entries, func(entryDigest digest) { e.received[entryDigest] = struct{}{} })
 		for _, group := range page.OutdatedGroups {
-			if e.isGossip && len(e.table.Routes.GetRoute(group).Members) > 0 && len(e.requestedRoutes) < e.table.archive.GroupCount {
+			if e.isGossip && len(e.table.Routes.GetGroupConfig(group).Members) > 0 && len(e.requestedRoutes) < e.table.archive.GroupCount {
 				e.requestedRoutes = append(e.requestedRoutes, entryKey{ChangeRoute, uint64(group)})
 			}
 		}

@@ -91,8 +91,8 @@ func (c *testCluster) waitForConvergence(subject string, timeout time.Duration) 
 	return messagesPerPeer
 }
 
-func (p *testPeer) mergeRoute(route protocol.Route) {
-	p.process.Run(func() { p.table.Routes.MergeRoute(route) })
+func (p *testPeer) mergeRoute(route protocol.GroupConfig) {
+	p.process.Run(func() { p.table.Routes.MergeGroupConfig(route) })
 }
 
 func TestGossipAmong2000Peers(t *testing.T) {
@@ -222,7 +222,7 @@ func TestRolesLimitPullsAndPushes(t *testing.T) {
 		{protocol.RoleReader, &protocol.DirectoryEntries{Peers: createRecords(5)}, protocol.CodeDenied},
 		{protocol.RoleWriter, &protocol.DirectoryEntries{Orders: []protocol.SignedOrder{SignOrder(orderKey, revocation)}}, protocol.CodeDenied},
 		{protocol.RoleAdministrator, &protocol.DirectoryEntries{Peers: createRecords(5)}, protocol.CodeDenied},
-		{protocol.RoleAdministrator, &protocol.DirectoryEntries{Routes: []protocol.Route{createRoute(0, 1, 1)}}, protocol.CodeDenied},
+		{protocol.RoleAdministrator, &protocol.DirectoryEntries{Routes: []protocol.GroupConfig{createRoute(0, 1, 1)}}, protocol.CodeDenied},
 		{protocol.RoleAdministrator, &protocol.DirectoryEntries{Orders: []protocol.SignedOrder{SignOrder(foreignKey, revocation)}}, protocol.CodeInvalid},
 		{protocol.RoleReader, &protocol.CompareDirectory{}, protocol.CodeDenied},
 		{protocol.RoleWriter, &protocol.PullDirectory{Parts: []protocol.BucketPart{{Bucket: firstPeerBucket}}}, protocol.CodeDenied},
@@ -249,7 +249,7 @@ func FuzzGossipRequest(f *testing.F) {
 		&protocol.CompareDirectory{Root: 1, Subscribe: true},
 		&protocol.PullDirectory{Parts: []protocol.BucketPart{{}, {Bucket: firstPeerBucket, Part: 3}, {Bucket: bucketCount - 1}}, Offset: 1, PartBits: 2},
 		&protocol.CompareParts{Buckets: []uint16{firstPeerBucket}, PartBits: 2},
-		&protocol.DirectoryEntries{Peers: createRecords(2), Routes: []protocol.Route{createRoute(1, 1, 1)}},
+		&protocol.DirectoryEntries{Peers: createRecords(2), Routes: []protocol.GroupConfig{createRoute(1, 1, 1)}},
 	} {
 		f.Add(protocol.Encode(protocol.Payload{Message: request}))
 	}

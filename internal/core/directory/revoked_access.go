@@ -23,7 +23,7 @@ func (e *orderEffects) applySalvage(order *protocol.Order, signed protocol.Signe
 // peer may only ask about copies, and hand them to the receiver of a running salvage.
 func (o *Orders) AuthorizeGroupRequest(caller protocol.Caller, body protocol.Message) *protocol.Error {
 	if o.IsCallerRevoked(caller) {
-		caller.Standing = protocol.StandingRevoked
+		caller.Standing = protocol.CredentialRevoked
 	}
 	if denial := protocol.Authorize(caller, body); denial != nil {
 		return denial
@@ -56,13 +56,13 @@ func namesKeptVersions(body protocol.Message) bool {
 // authenticate that origin, so only the receiver that the administrator has named for a salvage may pass on a command.
 func (o *Orders) MayProxyRevoked(proxy protocol.PeerID, origin protocol.Caller, body protocol.Message) bool {
 	_, isCommand := body.(protocol.Command)
-	return origin.Standing == protocol.StandingRevoked && o.IsRevoked(origin.ID) && (!isCommand || proxy == o.GetSalvage(origin.ID).Receiver)
+	return origin.Standing == protocol.CredentialRevoked && o.IsRevoked(origin.ID) && (!isCommand || proxy == o.GetSalvage(origin.ID).Receiver)
 }
 
 // AuthorizeTransfer returns a CodeDenied error if sender is restricted, and no running salvage names receiver.
 func (o *Orders) AuthorizeTransfer(sender protocol.Caller, receiver protocol.PeerID) *protocol.Error {
 	if sender.IsRestricted() && (receiver == 0 || receiver != o.GetSalvage(sender.ID).Receiver) {
-		return protocol.NewStandingDenial(sender)
+		return protocol.NewCredentialDenial(sender)
 	}
 	return nil
 }

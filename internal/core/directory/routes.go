@@ -12,14 +12,14 @@ const maxMemberCount = 32
 // Routes has the newest known members of each group.
 type Routes struct {
 	feed          *changeFeed
-	byGroup       []protocol.Route
+	byGroup       []protocol.GroupConfig
 	replicaCounts map[protocol.PeerID]int32
 	// buckets has the groups with a known route in order of arrival, so a new one does not shift the offsets of a running pull.
 	buckets [routeBucketCount][]int32
 }
 
 func newRoutes(groupCount int, feed *changeFeed) *Routes {
-	r := &Routes{feed: feed, byGroup: make([]protocol.Route, groupCount), replicaCounts: map[protocol.PeerID]int32{}}
+	r := &Routes{feed: feed, byGroup: make([]protocol.GroupConfig, groupCount), replicaCounts: map[protocol.PeerID]int32{}}
 	for group := range r.byGroup {
 		r.byGroup[group].Group = protocol.GroupID(group)
 	}
@@ -35,17 +35,17 @@ func (a Archive) ListGroupIDs() []protocol.GroupID {
 	return ids
 }
 
-// GetRoute returns the newest known route of a group. It has no members if the
+// GetGroupConfig returns the newest known route of a group. It has no members if the
 // group is unknown or out of range. The caller must not modify Members.
-func (r *Routes) GetRoute(group protocol.GroupID) protocol.Route {
+func (r *Routes) GetGroupConfig(group protocol.GroupID) protocol.GroupConfig {
 	if uint64(group) >= uint64(len(r.byGroup)) {
-		return protocol.Route{Group: group}
+		return protocol.GroupConfig{Group: group}
 	}
 	return r.byGroup[group]
 }
 
 // iterateKnown yields the routes that have members, in group order.
-func (r *Routes) iterateKnown(yield func(protocol.Route) bool) {
+func (r *Routes) iterateKnown(yield func(protocol.GroupConfig) bool) {
 	for _, route := range r.byGroup {
 		if len(route.Members) > 0 && !yield(route) {
 			return
@@ -59,9 +59,9 @@ func (r *Routes) GetReplicaCount(peer protocol.PeerID) int { return int(r.replic
 // GetWitnessCount returns the number of peers with a replica in a known route.
 func (r *Routes) GetWitnessCount() int { return len(r.replicaCounts) }
 
-// MergeRoute stores a copy of a route if it is valid and newer than the known one, and reports whether it did.
+// MergeGroupConfig stores a copy of a route if it is valid and newer than the known one, and reports whether it did.
 // Between different routes at one position, which concurrent recoveries can produce, the higher digest wins.
-func (r *Routes) MergeRoute(route protocol.Route) bool {
+func (r *Routes) MergeGroupConfig(route protocol.GroupConfig) bool {
 	if !r.isRouteValid(route) {
 		return false
 	}
@@ -87,7 +87,7 @@ func (r *Routes) MergeRoute(route protocol.Route) bool {
 	return true
 }
 
-func classifyRouteChange(previous, next protocol.Route) pushClass {
+func classifyRouteChange(previous, next protocol.GroupConfig) pushClass {
 	switch {
 	case next.Position.GetGeneration() > previous.Position.GetGeneration():
 		return pushAlways
@@ -98,11 +98,11 @@ func classifyRouteChange(previous, next protocol.Route) pushClass {
 	}
 }
 
-func (r *Routes) isRouteValid(route protocol.Route) bool {
+func (r *Routes) isRouteValid(route protocol.GroupConfig) bool {
 	return uint64(route.Group) < uint64(len(r.byGroup)) && len(route.Members) > 0 && len(route.Members) <= maxMemberCount && !route.HasPeer(0)
 }
 
-func (r *Routes) addReplicas(route protocol.Route, delta int32) {
+func (r *Routes) addReplicas(route protocol.GroupConfig, delta int32) {
 	for _, member := range route.Members {
 		r.replicaCounts[member.Peer] += delta
 		if r.replicaCounts[member.Peer] == 0 {

@@ -90,7 +90,7 @@ func (t *Table) mergeEntries(entries *protocol.DirectoryEntries) (firstErr error
 		t.Peers.MergePeer(record)
 	}
 	for _, route := range entries.Routes {
-		t.Routes.MergeRoute(route)
+		t.Routes.MergeGroupConfig(route)
 	}
 	return firstErr
 }

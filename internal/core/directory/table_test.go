@@ -32,8 +32,8 @@ func createRecords(count int) []protocol.PeerRecord {
 	return records
 }
 
-func createRoute(group protocol.GroupID, position protocol.Position, peers ...protocol.PeerID) protocol.Route {
-	route := protocol.Route{Group: group, Position: position}
+func createRoute(group protocol.GroupID, position protocol.Position, peers ...protocol.PeerID) protocol.GroupConfig {
+	route := protocol.GroupConfig{Group: group, Position: position}
 	for _, peer := range peers {
 		route.Members = append(route.Members, protocol.Member{Peer: peer, Replica: protocol.ReplicaID(peer)})
 	}
@@ -49,7 +49,7 @@ func createFullTable(peerCount int) *Table {
 		for offset := range testArchive.WitnessCount {
 			peers = append(peers, records[(5*group+offset)%peerCount].ID)
 		}
-		table.Routes.MergeRoute(createRoute(protocol.GroupID(group), 1, peers...))
+		table.Routes.MergeGroupConfig(createRoute(protocol.GroupID(group), 1, peers...))
 	}
 	return table
 }
@@ -96,22 +96,22 @@ func TestMalformedEntriesAreRejected(t *testing.T) {
 			}
 		}
 	}
-	for _, route := range []protocol.Route{
+	for _, route := range []protocol.GroupConfig{
 		createRoute(1024, 1, 1), createRoute(math.MaxUint32, 1, 1), createRoute(0, 1), createRoute(0, 1, 1, 0),
 		createRoute(0, 1, slices.Repeat([]protocol.PeerID{1}, maxMemberCount+1)...),
 	} {
-		if table.Routes.MergeRoute(route) || len(table.Routes.GetRoute(route.Group).Members) > 0 {
-			t.Errorf("MergeRoute accepted %+v", route)
+		if table.Routes.MergeGroupConfig(route) || len(table.Routes.GetGroupConfig(route.Group).Members) > 0 {
+			t.Errorf("MergeGroupConfig accepted %+v", route)
 		}
 	}
 }
 
 func TestReplicaCountsFollowNewestRoutes(t *testing.T) {
 	table := NewTable(testArchive)
-	table.Routes.MergeRoute(createRoute(0, 1, 1, 2))
-	table.Routes.MergeRoute(createRoute(1, 1, 1, 2))
-	table.Routes.MergeRoute(createRoute(1, protocol.NewPosition(1, 1), 1, 3))
-	table.Routes.MergeRoute(createRoute(1, 9, 4))
+	table.Routes.MergeGroupConfig(createRoute(0, 1, 1, 2))
+	table.Routes.MergeGroupConfig(createRoute(1, 1, 1, 2))
+	table.Routes.MergeGroupConfig(createRoute(1, protocol.NewPosition(1, 1), 1, 3))
+	table.Routes.MergeGroupConfig(createRoute(1, 9, 4))
 	for peer, expected := range map[protocol.PeerID]int{1: 2, 2: 1, 3: 1, 4: 0} {
 		if actual := table.Routes.GetReplicaCount(peer); actual != expected {
 			t.Errorf("GetReplicaCount(%d) = %d, expected %d", peer, actual, expected)
@@ -130,7 +130,7 @@ func TestMonitorsAreFirstEligibleNonMembersOnRing(t *testing.T) {
 	for group := range protocol.GroupID(64) {
 		start, _ := slices.BinarySearch(ids, getRingStart(group))
 		expected := slices.DeleteFunc(slices.Concat(ids[start:], ids[:start]), func(id protocol.PeerID) bool {
-			isMember := table.Routes.GetRoute(group).HasPeer(id)
+			isMember := table.Routes.GetGroupConfig(group).HasPeer(id)
 			return isMember || !table.Peers.IsEligible(id)
 		})
 		for _, count := range []int{0, 3, 1000} {
@@ -162,7 +162,7 @@ func TestMergeIsIndependentOfArrivalOrder(t *testing.T) {
 			record := protocol.PeerRecord{ID: protocol.PeerID(index + 1), Revision: 1, Domain: domain, Address: address}
 			entries = append(entries, protocol.DirectoryEntries{Peers: []protocol.PeerRecord{record}})
 		}
-		entries = append(entries, protocol.DirectoryEntries{Routes: []protocol.Route{createRoute(0, 5, protocol.PeerID(index+1))}})
+		entries = append(entries, protocol.DirectoryEntries{Routes: []protocol.GroupConfig{createRoute(0, 5, protocol.PeerID(index+1))}})
 	}
 	random, rootDigests := rand.New(rand.NewPCG(2, 2)), map[digest]bool{}
 	for range 50 {
@@ -259,7 +259,7 @@ func TestDamagedOrForeignFileChangesNothing(t *testing.T) {
 func FuzzMergeEncoded(f *testing.F) {
 	table := NewTable(testArchive)
 	_ = table.mergeEntries(&protocol.DirectoryEntries{
-		Peers: createRecords(3), Routes: []protocol.Route{createRoute(1, 1, 1, 2)},
+		Peers: createRecords(3), Routes: []protocol.GroupConfig{createRoute(1, 1, 1, 2)},
 		Orders: []protocol.SignedOrder{SignOrder(orderKey, protocol.Order{Serial: 1, Kind: protocol.OrderAlert, Domain: "a"})},
 	})
 	f.Add(table.Encode()[fileHeaderSize:])

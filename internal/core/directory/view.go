@@ -48,7 +48,7 @@ func (p *Peers) isExpired(id protocol.PeerID) bool {
 // or a fault excludes, because the table of an earlier leader may have lacked that report.
 // Most absences in a split are never reported, so up to formerCount peers that isSuspect selects are included but not counted.
 func (t *Table) GetMonitors(group protocol.GroupID, count, formerCount int, isSuspect func(protocol.PeerID) bool) []protocol.PeerID {
-	route := t.Routes.GetRoute(group)
+	route := t.Routes.GetGroupConfig(group)
 	var monitors, suspects, former []protocol.PeerID
 	for id := range t.Peers.IterateRing(getRingStart(group)) {
 		switch {
@@ -99,7 +99,7 @@ func (p *Peers) AppendContacts(contacts []protocol.PeerRecord, peers ...protocol
 }
 
 // AppendWitnessContacts is AppendContacts for the members of routes.
-func (p *Peers) AppendWitnessContacts(contacts []protocol.PeerRecord, routes ...protocol.Route) []protocol.PeerRecord {
+func (p *Peers) AppendWitnessContacts(contacts []protocol.PeerRecord, routes ...protocol.GroupConfig) []protocol.PeerRecord {
 	var peers []protocol.PeerID
 	for _, route := range routes {
 		for _, member := range route.Members {
@@ -128,10 +128,10 @@ func (t *Table) GetView(caller protocol.Caller, request *protocol.GetView) (*pro
 		}
 	}
 	for _, group := range request.Groups {
-		view.Routes = append(view.Routes, t.Routes.GetRoute(group))
+		view.Routes = append(view.Routes, t.Routes.GetGroupConfig(group))
 	}
 	for _, known := range request.KnownRoutes {
-		if position := t.Routes.GetRoute(known.Group).Position; position > known.Position {
+		if position := t.Routes.GetGroupConfig(known.Group).Position; position > known.Position {
 			view.NewerRoutes = append(view.NewerRoutes, protocol.GroupPosition{Group: known.Group, Position: position})
 		}
 	}

@@ -52,7 +52,7 @@ type StoredBatch struct {
 	Transfer protocol.TransferID
 	StoredAt protocol.Timestamp
 	Labels   []protocol.Label
-	History  protocol.HistoryID // Of the command that prepared Transfer.
+	History  protocol.TimelineID // Of the command that prepared Transfer.
 }
 
 // Streamer sends copies to other peers.
@@ -91,7 +91,7 @@ type IncomingStream interface {
 	Interrupt()
 	// WriteKeys makes the bytes and keys of the verified objects durable and readable.
 	// After a failure some copies may be readable, so the holder treats all of them as present.
-	WriteKeys(history protocol.HistoryID, done func(error))
+	WriteKeys(history protocol.TimelineID, done func(error))
 	// Finish sends the final reply, an Outcome or an Error. It discards the bytes unless WriteKeys was called.
 	Finish(reply protocol.Message)
 }

@@ -63,7 +63,7 @@ func (m *groupMonitor) isConnectedForEvacuation(id protocol.GroupID) bool {
 	if !m.isEvacuating() {
 		return false
 	}
-	members, connectedCount := m.table.Routes.GetRoute(id).Members, 0
+	members, connectedCount := m.table.Routes.GetGroupConfig(id).Members, 0
 	for _, member := range members {
 		if m.reactor.IsConnected(member.Peer) && !m.reactor.IsSuspect(member.Peer) {
 			connectedCount++

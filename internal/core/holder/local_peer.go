@@ -41,11 +41,11 @@ func (p *localPeer) maySend() bool { return !p.isRevoked() || p.salvageReceiver 
 func (p *localPeer) isRotationPaused() bool { return p.table.Orders.GetSettings().RotationPaused }
 
 func (p *localPeer) isWitness(id protocol.GroupID) bool {
-	return p.table.Routes.GetRoute(id).HasPeer(p.reactor.Self)
+	return p.table.Routes.GetGroupConfig(id).HasPeer(p.reactor.Self)
 }
 
 func (p *localPeer) getGeneration(id protocol.GroupID) protocol.Generation {
-	return p.table.Routes.GetRoute(id).Position.GetGeneration()
+	return p.table.Routes.GetGroupConfig(id).Position.GetGeneration()
 }
 
 func (p *localPeer) getRecord() protocol.PeerRecord {

@@ -12,7 +12,7 @@ const maxPaddingStreamCount = 32
 // sendPadding implements bandwidth.Config.SendPadding. It prefers other failure domains, whose paths include the uplink.
 func (s *Sender) sendPadding(count int, size int64, done func(error)) (streams []bandwidth.Stream) {
 	self := s.getRecord()
-	receivers := placement.ChoosePeers(s.reactor, s.table, protocol.Route{}, count, s.hasDirectPath, func(record protocol.PeerRecord) (penalty int) {
+	receivers := placement.ChoosePeers(s.reactor, s.table, protocol.GroupConfig{}, count, s.hasDirectPath, func(record protocol.PeerRecord) (penalty int) {
 		if record.Domain == self.Domain || record.Reachability.IsOutboundOnly || s.results.hasFailed(record.ID) {
 			penalty++
 		}

@@ -225,8 +225,8 @@ func (r *Reconciler) withdrawDamageMarks(g *group, marked []*heldCopy, markRevis
 
 // FenceGroup adds the route of a recovering group to the directory, after which the router discards the copy statuses
 // of earlier generations. It returns the copies whose wipe has already begun, which the group must not adopt.
-func (r *Reconciler) FenceGroup(route protocol.Route) (wiping []protocol.CopyRef) {
-	r.table.Routes.MergeRoute(route)
+func (r *Reconciler) FenceGroup(route protocol.GroupConfig) (wiping []protocol.CopyRef) {
+	r.table.Routes.MergeGroupConfig(route)
 	batches := r.inventory.getGroupBatches(route.Group)
 	for _, held := range listCopies(batches, (*heldCopy).isDamaged) {
 		held.condition = min(held.condition, conditionDamaged) // An adoption clears the damage in the record.
@@ -236,7 +236,7 @@ func (r *Reconciler) FenceGroup(route protocol.Route) (wiping []protocol.CopyRef
 }
 
 func (r *Reconciler) handleRecheck(request reactor.Request, notice *protocol.Recheck) {
-	isFromWitness := r.table.Routes.GetRoute(notice.Group).HasPeer(request.Caller.ID)
+	isFromWitness := r.table.Routes.GetGroupConfig(notice.Group).HasPeer(request.Caller.ID)
 	if isFromWitness && notice.ForwardTo != 0 && r.isWitness(notice.Group) {
 		r.reactor.Notify(notice.ForwardTo, &protocol.Recheck{Group: notice.Group, ChecksAll: true})
 	}
@@ -262,7 +262,7 @@ func (r *Reconciler) handleRecheck(request reactor.Request, notice *protocol.Rec
 
 func (r *Reconciler) handleCopyNotification(request reactor.Request, notification *protocol.CopyNotification) {
 	id, refs := notification.Group, notification.Copies
-	if !r.table.Routes.GetRoute(id).HasPeer(request.Caller.ID) {
+	if !r.table.Routes.GetGroupConfig(id).HasPeer(request.Caller.ID) {
 		request.Reply(protocol.NewError(protocol.CodeDenied, "peer %s is not a known witness of group %d", request.Caller.ID, id))
 		return
 	}

@@ -130,5 +130,5 @@ func (Decoder) CheckCommand(command []byte) error {
 
 // NewSnapshotDecoder implements statemachine.Decoder.
 func (Decoder) NewSnapshotDecoder() statemachine.SnapshotDecoder {
-	return &snapshotDecoder{ledger: New(protocol.Route{})}
+	return &snapshotDecoder{ledger: New(protocol.GroupConfig{})}
 }

@@ -25,7 +25,7 @@ type rotatedArchive struct {
 }
 
 func newRotatedArchive(recordCount, batchLength int) *rotatedArchive {
-	a := &rotatedArchive{Ledger: New(protocol.Route{Position: 1}), random: rand.NewChaCha8([32]byte{})}
+	a := &rotatedArchive{Ledger: New(protocol.GroupConfig{Position: 1}), random: rand.NewChaCha8([32]byte{})}
 	directory := sealName(string(a.drawBytes(23)))
 	for items := range slices.Chunk(make([]protocol.StoreItem, recordCount), batchLength) {
 		var batch []protocol.ObjectID

@@ -16,14 +16,14 @@ func (l *Ledger) getRecoveryOrEmpty() *recoverystate.State {
 	}
 	return recoverystate.New(recoverystate.Ledger{
 		Records: l.records, Transfers: l.transfers, Requests: &l.requests, Keys: &l.keys, Timeline: &l.timeline,
-		GetApplied: l.GetApplied, GetRoute: l.GetRoute, ReleaseCopy: l.releaseCopy, HasCommittedCopy: l.HasCommittedCopy,
+		GetApplied: l.GetApplied, GetGroupConfig: l.GetGroupConfig, ReleaseCopy: l.releaseCopy, HasCommittedCopy: l.HasCommittedCopy,
 		RecordOutcome: func() { l.lastOutcome = l.applied },
 	})
 }
 
 // BeginGeneration turns the state of a source replica, or an empty ledger at position 0, into the first state of the
 // generation of route, which succeeds replaced. log is the rest of that replica's log. The group starts closed.
-func (l *Ledger) BeginGeneration(route protocol.Route, replaced protocol.Generation, log UnconfirmedLog) {
+func (l *Ledger) BeginGeneration(route protocol.GroupConfig, replaced protocol.Generation, log UnconfirmedLog) {
 	projected := projectLog(l, log)
 	// An item that requires a version which has ended can never commit. While a recovery runs, a merge may still bring that version back.
 	if !l.recovery.IsRunning() {
@@ -73,7 +73,7 @@ func listPendingKeys(table *transfers.Table) (keys []protocol.RequestID) {
 // CreateMergePages returns the commands that merge the ledger of a source replica into the next generation.
 func (l *Ledger) CreateMergePages(witness protocol.Member, log UnconfirmedLog) []*protocol.MergeSurvivor {
 	converted, generation := l.cloneLedger(), l.applied.GetGeneration()
-	converted.BeginGeneration(protocol.Route{Position: protocol.NewPosition(generation+1, 0)}, generation, log)
+	converted.BeginGeneration(protocol.GroupConfig{Position: protocol.NewPosition(generation+1, 0)}, generation, log)
 	return converted.recovery.CreateMergePages(witness, l.format)
 }
 

@@ -26,7 +26,7 @@ func (f *fixture) mergeLedger(other *fixture, log UnconfirmedLog) {
 }
 
 func (f *fixture) beginGenerationWithLog(log UnconfirmedLog) {
-	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, 1), Members: f.GetRoute().Members}, 0, log)
+	f.BeginGeneration(protocol.GroupConfig{Position: protocol.NewPosition(1, 1), Members: f.GetGroupConfig().Members}, 0, log)
 }
 
 // adoptStore offers the copy of a store, whose Commit the holder does not remember, and opens the group.

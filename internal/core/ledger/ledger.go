@@ -27,7 +27,7 @@ import (
 // Ledger is the replicated state of one group. It implements statemachine.StateMachine, and is not safe for concurrent use.
 type Ledger struct {
 	applied protocol.Position
-	route   protocol.Route
+	route   protocol.GroupConfig
 	format  protocol.FormatVersion
 
 	records   *records.Table
@@ -48,7 +48,7 @@ type Ledger struct {
 }
 
 // New returns an empty ledger whose applied position is that of route.
-func New(route protocol.Route) *Ledger {
+func New(route protocol.GroupConfig) *Ledger {
 	l := &Ledger{applied: route.Position, route: route, records: records.NewTable()}
 	l.transfers = transfers.NewTable(l.GetApplied)
 	l.timeline.Reset(l.applied)
@@ -66,7 +66,7 @@ func (l *Ledger) Skip(index uint64) {
 // SetMembers applies the configuration change at a Raft index.
 func (l *Ledger) SetMembers(index uint64, members []protocol.Member) {
 	l.Skip(index)
-	l.route = protocol.Route{Group: l.route.Group, Position: l.applied, Members: members}
+	l.route = protocol.GroupConfig{Group: l.route.Group, Position: l.applied, Members: members}
 }
 
 // AdvanceClock takes a reading of the monotonic clock. From the first call on, one must precede each Apply.
@@ -75,8 +75,8 @@ func (l *Ledger) AdvanceClock(now time.Duration) { l.records.AdvanceClock(now) }
 // GetApplied returns the position of the last applied entry.
 func (l *Ledger) GetApplied() protocol.Position { return l.applied }
 
-// GetRoute returns the last applied configuration.
-func (l *Ledger) GetRoute() protocol.Route { return l.route }
+// GetGroupConfig returns the last applied configuration.
+func (l *Ledger) GetGroupConfig() protocol.GroupConfig { return l.route }
 
 // GetLastOutcome returns the position of the last entry that may have made a version obsolete, or zero if none followed the snapshot.
 func (l *Ledger) GetLastOutcome() protocol.Position {

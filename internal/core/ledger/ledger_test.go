@@ -34,11 +34,11 @@ type fixture struct {
 	t           *testing.T
 	now         protocol.Timestamp
 	lastRequest uint16
-	leadership  uint64 // Determines the protocol.HistoryID of each command.
+	leadership  uint64 // Determines the protocol.TimelineID of each command.
 }
 
 func newFixture(t *testing.T) *fixture {
-	route := protocol.Route{Position: 1, Members: []protocol.Member{{Peer: witnessPeer, Replica: 1}}}
+	route := protocol.GroupConfig{Position: 1, Members: []protocol.Member{{Peer: witnessPeer, Replica: 1}}}
 	return &fixture{Ledger: New(route), t: t}
 }
 
@@ -361,7 +361,7 @@ func TestListingPagesCoverEveryRecordOnce(t *testing.T) {
 }
 
 func FuzzApplyToSnapshot(f *testing.F) {
-	seed := New(protocol.Route{Position: 1})
+	seed := New(protocol.GroupConfig{Position: 1})
 	store := &protocol.PrepareStore{Receiver: peerA, Items: []protocol.StoreItem{{Name: sealName("a")}}}
 	commit := &protocol.Commit{Transfer: 2, Objects: []protocol.VerifiedObject{{}}}
 	handoff := &protocol.PrepareHandoff{Receiver: peerB, Copies: []protocol.CopyRef{{Transfer: 2}}}

@@ -39,7 +39,7 @@ func TestGenerationOfTheEarlierReleaseReplaysWithItsRules(t *testing.T) {
 	expectAdoption("unlisted", 21, 21, protocol.CodeSuperseded)
 
 	f.applyCommand(writer, &protocol.FinishRecovery{RetainsEvidence: true})
-	f.applyCommand(witnessPeer, &protocol.RecordProgress{UpgradedRoute: f.GetRoute().Position})
+	f.applyCommand(witnessPeer, &protocol.RecordProgress{UpgradedRoute: f.GetGroupConfig().Position})
 	expectAdoption("late", 22, 22, protocol.CodeOK)
 	f.expectLookup("late", protocol.CodeNotFound)
 }

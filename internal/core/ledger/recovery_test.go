@@ -16,7 +16,7 @@ func newDeleteLog(deletes []*protocol.Delete) (log UnconfirmedLog) {
 }
 
 func (f *fixture) beginGeneration(deletes ...*protocol.Delete) {
-	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(f.GetApplied().GetGeneration()+1, 1), Members: f.GetRoute().Members}, f.GetApplied().GetGeneration(), newDeleteLog(deletes))
+	f.BeginGeneration(protocol.GroupConfig{Position: protocol.NewPosition(f.GetApplied().GetGeneration()+1, 1), Members: f.GetGroupConfig().Members}, f.GetApplied().GetGeneration(), newDeleteLog(deletes))
 }
 
 func (f *fixture) openGroup() { f.applyCommand(writer, &protocol.RecordProgress{OpensGroup: true}) }

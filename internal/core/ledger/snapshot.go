@@ -63,7 +63,7 @@ func (l *Ledger) readSections(snapshot *protocol.LedgerSnapshot) error {
 
 // DecodeSnapshot rebuilds a ledger from the result of EncodeSnapshot, or from all parts of an encoder.
 func DecodeSnapshot(encoded []byte) (*Ledger, error) {
-	decoder := snapshotDecoder{ledger: New(protocol.Route{})}
+	decoder := snapshotDecoder{ledger: New(protocol.GroupConfig{})}
 	if err := decoder.DecodePart(encoded); err != nil {
 		return nil, err
 	}

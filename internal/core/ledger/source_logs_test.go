@@ -165,12 +165,12 @@ var recoveryVariants = []recoveryVariant{{isAwaited: true}, {followsAdoption: tr
 func recoverSurvivors(t *testing.T, origin, other modelSurvivor, variant recoveryVariant, copies []protocol.Label) *Ledger {
 	witness := protocol.Member{Peer: witnessPeer, Replica: 1}
 	rebuilt, log := origin.openReplica(t)
-	if rebuilt.BeginGeneration(protocol.Route{Position: protocol.NewPosition(2, 1)}, 0, log); variant.isAwaited {
+	if rebuilt.BeginGeneration(protocol.GroupConfig{Position: protocol.NewPosition(2, 1)}, 0, log); variant.isAwaited {
 		rebuilt.GetRecovery().AwaitWitnesses([]protocol.Member{witness})
 	}
 	merged, log := other.openReplica(t)
 	if variant.hasBootstrapped {
-		merged.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, 1)}, 0, log)
+		merged.BeginGeneration(protocol.GroupConfig{Position: protocol.NewPosition(1, 1)}, 0, log)
 		witness.Replica, log = 2, UnconfirmedLog{}
 	}
 	adoption := &protocol.Adopt{Holder: peerA, Labels: copies}

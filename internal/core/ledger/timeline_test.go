@@ -17,7 +17,7 @@ func applyProposal(l *Ledger, proposal uint64) protocol.HistoryPoint {
 
 func TestLedgerLacksOnlyTheCommandsOfAnotherHistory(t *testing.T) {
 	const resetIndex, leadershipCount = 10, timeline.MaxSpanCount + 20
-	original, other := New(protocol.Route{Position: 1}), New(protocol.Route{Position: 1})
+	original, other := New(protocol.GroupConfig{Position: 1}), New(protocol.GroupConfig{Position: 1})
 	var applied, foreign []protocol.HistoryPoint
 	for index := range uint64(leadershipCount) {
 		applied, foreign = append(applied, applyProposal(original, index<<33)), append(foreign, applyProposal(other, index<<33|1<<32))
@@ -41,9 +41,9 @@ func TestLedgerLacksOnlyTheCommandsOfAnotherHistory(t *testing.T) {
 	}
 }
 
-// The fixture pins the stored history, and the derivation of a protocol.HistoryID, which labels have stored too.
+// The fixture pins the stored history, and the derivation of a protocol.TimelineID, which labels have stored too.
 func TestStoredLogHistoryMatchesItsReplay(t *testing.T) {
-	replayed := New(protocol.Route{Position: 1})
+	replayed := New(protocol.GroupConfig{Position: 1})
 	applyProposal(replayed, 0xfedc_ba98_7654_3210)
 	command := &protocol.DeclareFork{ForeignTransfers: []protocol.HeldTransfer{{Holder: 5, Transfer: 2}}}
 	replayed.Apply(4, &protocol.LogEntry{Proposal: 7 << 32, Command: protocol.Operation{Message: command}})

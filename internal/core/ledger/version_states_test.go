@@ -140,7 +140,7 @@ type finding struct {
 // startGeneration awaits enough replicas for every merge and its repetition.
 func startGeneration(origin *Ledger, log UnconfirmedLog) *Ledger {
 	replaced := origin.applied.GetGeneration()
-	origin.BeginGeneration(protocol.Route{Position: protocol.NewPosition(replaced+1, 1)}, replaced, log)
+	origin.BeginGeneration(protocol.GroupConfig{Position: protocol.NewPosition(replaced+1, 1)}, replaced, log)
 	for replica := range protocol.ReplicaID(*evidenceLimit + 1) {
 		origin.GetRecovery().AwaitWitnesses([]protocol.Member{{Peer: protocol.PeerID(replica + 1), Replica: replica + 1}})
 	}
@@ -228,7 +228,7 @@ func (c continuation) applyTo(l *Ledger) {
 	if c.missesGeneration {
 		replaced++
 	}
-	l.BeginGeneration(protocol.Route{Position: protocol.NewPosition(replaced+1, 1)}, replaced, UnconfirmedLog{})
+	l.BeginGeneration(protocol.GroupConfig{Position: protocol.NewPosition(replaced+1, 1)}, replaced, UnconfirmedLog{})
 }
 
 func (h toldHistory) listFindings(t *testing.T) (findings []finding) {
@@ -347,7 +347,7 @@ func TestEveryOrderOfEvidenceGivesTheVerdictsOfTheReference(t *testing.T) {
 		}
 		findings := h.listFindings(t)
 		historyCount++
-		sequenceCount += h.checkSequences(t, startGeneration(New(protocol.Route{}), UnconfirmedLog{}), nil, findings)
+		sequenceCount += h.checkSequences(t, startGeneration(New(protocol.GroupConfig{}), UnconfirmedLog{}), nil, findings)
 		for _, found := range findings {
 			if found.origin != nil {
 				sequenceCount += h.checkSequences(t, found.origin, []finding{found}, findings)

@@ -16,13 +16,15 @@ func (f *fixture) adoptLabel(holder protocol.PeerID, label protocol.Label) {
 func TestUpgradeKeepsTheLastReadableVersion(t *testing.T) {
 	f, witness := newFixture(t), protocol.Member{Peer: witnessPeer, Replica: 1}
 	for _, advanceLedger := range []func(){
-		func() { f.applyCommand(witnessPeer, &protocol.RecordProgress{UpgradedRoute: f.GetRoute().Position}) },
+		func() {
+			f.applyCommand(witnessPeer, &protocol.RecordProgress{UpgradedRoute: f.GetGroupConfig().Position})
+		},
 		func() { f.beginGeneration() },
 		func() {
 			page := f.CreateMergePages(witness, UnconfirmedLog{})[0]
 			page.KeepsVersions, page.WithheldBelow, page.Objects[0].Limits = false, 0, protocol.VersionLimits{}
-			f.Ledger = New(protocol.Route{})
-			f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(2, 1)}, 1, UnconfirmedLog{})
+			f.Ledger = New(protocol.GroupConfig{})
+			f.BeginGeneration(protocol.GroupConfig{Position: protocol.NewPosition(2, 1)}, 1, UnconfirmedLog{})
 			f.GetRecovery().AwaitWitnesses([]protocol.Member{witness})
 			f.applyCommand(witnessPeer, page)
 		},
@@ -44,7 +46,7 @@ func TestSurvivorThatMissedAGenerationWithholdsARefusedStore(t *testing.T) {
 	f.prepareHandoff(peerB, 1, first, "rotating")
 	refused := f.prepareStore(f.newStore(peerB, "a"))
 	f.applyCommand(writer, &protocol.Abort{Transfer: refused})
-	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(2, 1)}, 1, UnconfirmedLog{})
+	f.BeginGeneration(protocol.GroupConfig{Position: protocol.NewPosition(2, 1)}, 1, UnconfirmedLog{})
 	f.adoptLabel(peerB, newLabel("a", refused, refused))
 	f.adoptLabel(peerA, newLabel("a", first, first))
 	f.openGroup()
@@ -60,7 +62,7 @@ func TestRebuiltSurvivorThatMissedAGenerationWithholdsADeletedVersion(t *testing
 	f.applyCommand(writer, &protocol.FinishRecovery{})
 	deleted := f.storeObjects(peerA, "a")
 	f.expectCodes(f.deleteObject("a"), protocol.CodeOK)
-	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(3, 1)}, 2, UnconfirmedLog{})
+	f.BeginGeneration(protocol.GroupConfig{Position: protocol.NewPosition(3, 1)}, 2, UnconfirmedLog{})
 	f.adoptLabel(peerA, newLabel("a", deleted, deleted))
 	f.openGroup()
 	if record, err := f.GetRecord(getObjectID("a")); err == nil {
@@ -121,7 +123,7 @@ func TestSecondSurvivorThatMissedAGenerationOnlyWithholds(t *testing.T) {
 	f.deleteObject("a")
 	pages := f.CreateMergePages(witness, UnconfirmedLog{})
 	f.Ledger = origin
-	f.BeginGeneration(protocol.Route{Position: protocol.NewPosition(2, 1)}, 1, UnconfirmedLog{})
+	f.BeginGeneration(protocol.GroupConfig{Position: protocol.NewPosition(2, 1)}, 1, UnconfirmedLog{})
 	f.GetRecovery().AwaitWitnesses([]protocol.Member{witness})
 	f.applyCommand(witnessPeer, pages[0])
 	f.expectCopyStatus("a", deleted, deleted, orphaned)

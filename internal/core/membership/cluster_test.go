@@ -69,7 +69,7 @@ func (c *testCluster) startPeer(self protocol.PeerRecord, tableFile []byte) *tes
 	process.Run(func() {
 		peer.peerContext = peerContext{process.Reactor, table, directory.NewGossip(process.Reactor, table, self)}
 		StartLiveness(peer.reactor, table, peer.gossip, func(group protocol.GroupID) []protocol.HolderLoad {
-			if table.Routes.GetRoute(group).HasPeer(peer.reactor.Self) {
+			if table.Routes.GetGroupConfig(group).HasPeer(peer.reactor.Self) {
 				return c.holders
 			}
 			return nil

@@ -55,7 +55,7 @@ func retainRecordedHolders(c peerContext, listHolders HolderLister, previous gro
 			}
 		}
 		for page := range slices.Chunk(records, holderPageSize) {
-			notified[group] = c.table.Routes.GetRoute(group).Members
+			notified[group] = c.table.Routes.GetGroupConfig(group).Members
 			for _, member := range notified[group] {
 				if member.Peer != c.reactor.Self && !slices.Contains(previous[group], member) {
 					c.reactor.Notify(member.Peer, &protocol.DirectoryEntries{Peers: page})

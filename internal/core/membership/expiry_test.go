@@ -80,7 +80,7 @@ func TestWitnessAddressDoesNotExpire(t *testing.T) {
 	for id := range witness {
 		table.Peers.MergePeer(protocol.PeerRecord{ID: id + 1, Address: "host:1", AbsentSince: 1})
 	}
-	table.Routes.MergeRoute(protocol.Route{Position: 1, Members: []protocol.Member{{Peer: witness, Replica: 1}}})
+	table.Routes.MergeGroupConfig(protocol.GroupConfig{Position: 1, Members: []protocol.Member{{Peer: witness, Replica: 1}}})
 	ExpireAddresses(table, 0, simnet.WallClockOrigin)
 	if expired, _ := table.Peers.GetPeer(witness - 1); table.Peers.GetUnexpiredCount() != int(witness)-1 || !expired.IsExpired() {
 		t.Errorf("%d addresses remain and a record is %+v, expected only peer %d to expire", table.Peers.GetUnexpiredCount(), expired, witness-1)
@@ -98,11 +98,11 @@ func TestRecordedHolderKeepsItsDomainAcrossWitnessReplacement(t *testing.T) {
 	c.peers = c.peers[:18]
 	c.waitForEligiblePeers(2*time.Minute, c.peers)
 	for index, members := range [][]*testPeer{witnesses[:1], witnesses, witnesses[1:]} {
-		route := protocol.Route{Position: protocol.Position(index + 1)}
+		route := protocol.GroupConfig{Position: protocol.Position(index + 1)}
 		for offset, member := range members {
 			route.Members = append(route.Members, protocol.Member{Peer: member.reactor.Self, Replica: protocol.ReplicaID(offset + 1)})
 		}
-		witnesses[0].process.Run(func() { witnesses[0].table.Routes.MergeRoute(route) })
+		witnesses[0].process.Run(func() { witnesses[0].table.Routes.MergeGroupConfig(route) })
 		c.skipDays(8)
 		c.skipDays(8)
 	}
@@ -160,11 +160,11 @@ func runChurn(peerCount int, duration, sweepInterval time.Duration) *churningTab
 		ExpireAddresses(c.Table, 1, c.now)
 	}
 	for group := range testArchive.GroupCount {
-		route := protocol.Route{Group: protocol.GroupID(group), Position: 1}
+		route := protocol.GroupConfig{Group: protocol.GroupID(group), Position: 1}
 		for offset := range testArchive.WitnessCount {
 			route.Members = append(route.Members, protocol.Member{Peer: c.live[(5*group+offset)%peerCount], Replica: 1})
 		}
-		c.Routes.MergeRoute(route)
+		c.Routes.MergeGroupConfig(route)
 	}
 	c.live = nil
 	return c

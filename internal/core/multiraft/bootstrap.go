@@ -24,18 +24,18 @@ func EncodeBootstrapRecord(id protocol.ReplicaID, initial statemachine.StateMach
 // BootstrapGeneration starts a generation of a group with this peer as its only member, and deletes the former replica.
 // newMachine returns the first state, whose configuration must be route. done receives route once the new replica is durable.
 func (h *Host) BootstrapGeneration(
-	group protocol.GroupID, generation protocol.Generation, newMachine func(route protocol.Route) statemachine.StateMachine, done func(protocol.Route),
+	group protocol.GroupID, generation protocol.Generation, newMachine func(route protocol.GroupConfig) statemachine.StateMachine, done func(protocol.GroupConfig),
 ) {
 	if former := h.replicas[group]; former != nil {
 		h.deleteReplica(former)
 	}
 	member := protocol.Member{Peer: h.reactor.Self, Replica: NewReplicaID(h.reactor.Random)}
-	route := protocol.Route{Group: group, Position: protocol.NewPosition(generation, BootstrapIndex), Members: []protocol.Member{member}}
+	route := protocol.GroupConfig{Group: group, Position: protocol.NewPosition(generation, BootstrapIndex), Members: []protocol.Member{member}}
 	replica := h.addReplica(newBootstrapState(member.Replica, newMachine(route)))
 	replica.check.TrustDisk()
 	h.writer.enqueueWrite(replica, replica.newCompleteWrite(), func() {
 		if !replica.isDeleted {
-			h.table.Routes.MergeRoute(route)
+			h.table.Routes.MergeGroupConfig(route)
 			replica.poller.beginRestartCheck()
 		}
 		done(route)

@@ -40,7 +40,7 @@ func (f *checkpointFixture) Rewrite(records [][]byte, done func(error)) {
 }
 
 func (f *checkpointFixture) createReplica(group protocol.GroupID) *Replica {
-	replica := newReplica(f.Host, newBootstrapState(1, ledger.New(protocol.Route{Group: group, Position: BootstrapIndex})))
+	replica := newReplica(f.Host, newBootstrapState(1, ledger.New(protocol.GroupConfig{Group: group, Position: BootstrapIndex})))
 	f.ordered = append(f.ordered, replica)
 	f.writer.enqueueWrite(replica, replica.newCompleteWrite(), func() {})
 	return replica

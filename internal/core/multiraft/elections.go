@@ -127,7 +127,7 @@ func (e *electionTimer) campaignIfLeaderless() {
 // adoptCommit applies a configuration change that another member has applied, if no leader has announced its commit.
 // Otherwise this replica would need a majority of the former voters, and its longer log would deny the other its vote.
 func (r *Replica) adoptCommit(peer protocol.PeerID, answer *protocol.ReplicaState) {
-	route := r.getRoute()
+	route := r.getGroupConfig()
 	member, isMember := route.FindPeer(peer)
 	if !isMember || member.Replica != answer.Replica || answer.Route.Position <= route.Position ||
 		answer.CommitIndex <= r.commit || answer.CommitIndex > r.getTail().Index || r.getTerm(answer.CommitIndex) != answer.CommitTerm {

@@ -63,7 +63,7 @@ func (l *Leader) getFollower(id protocol.ReplicaID) *followerState {
 
 func (l *Leader) recordMessage(message *raftpb.Message) {
 	id := protocol.ReplicaID(message.GetFrom())
-	if _, isMember := l.GetRoute().FindReplica(id); isMember {
+	if _, isMember := l.GetGroupConfig().FindReplica(id); isMember {
 		sender := l.getFollower(id)
 		sender.lastMessageTime = l.reactor.GetNow()
 		sender.mayLackAppend = sender.mayLackAppend || message.GetType() == raftpb.MsgHeartbeatResp
@@ -150,7 +150,7 @@ func (l *Leader) GetMaxSnapshotOffset(member protocol.Member) int {
 
 // HasSlowLearner reports whether a responsive learner has been catching up for longer than slowLearnerDelay.
 func (l *Leader) HasSlowLearner() bool {
-	return slices.ContainsFunc(l.GetRoute().Members, func(member protocol.Member) bool {
+	return slices.ContainsFunc(l.GetGroupConfig().Members, func(member protocol.Member) bool {
 		if !member.IsLearner {
 			return false
 		}
@@ -168,13 +168,13 @@ func (l *Leader) IsCaughtUp(member protocol.Member) bool {
 		isRecent = isRecent || follower.sampledCommit > 0 && now-follower.sampledAt <= maxLearnerDelay
 		follower.sampledCommit, follower.sampledAt = l.replica.commit, now
 	}
-	follower.isCaughtUp = isRecent && progress.State == tracker.StateReplicate && progress.Match >= l.GetRoute().Position.GetIndex()
+	follower.isCaughtUp = isRecent && progress.State == tracker.StateReplicate && progress.Match >= l.GetGroupConfig().Position.GetIndex()
 	return follower.isCaughtUp
 }
 
 func (h *Host) handleReplicaGone(request reactor.Request, message *protocol.ReplicaGone) {
 	if replica := h.replicas[message.Group]; replica != nil && replica.leadership != nil {
-		if member, found := replica.getRoute().FindReplica(message.Replica); found && member.Peer == request.Caller.ID {
+		if member, found := replica.getGroupConfig().FindReplica(message.Replica); found && member.Peer == request.Caller.ID {
 			replica.leadership.getFollower(member.Replica).isGone = true
 		}
 	}
@@ -192,7 +192,7 @@ func (l *Leader) getProgress(id protocol.ReplicaID) (found tracker.Progress) {
 // getLowestMatch returns the highest index that no member still needs from the leader's log.
 func (l *Leader) getLowestMatch() uint64 {
 	lowest := l.replica.getAppliedIndex()
-	for _, member := range l.GetRoute().Members {
+	for _, member := range l.GetGroupConfig().Members {
 		if progress := l.getProgress(member.Replica); !l.IsUnreachable(member) {
 			lowest = min(lowest, max(progress.Match, progress.Next-1, progress.PendingSnapshot))
 		}

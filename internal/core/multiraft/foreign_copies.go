@@ -41,10 +41,10 @@ func (l *Leader) DisqualifyGroup(holder protocol.PeerID) {
 	l.reactor.Logger.Error("the witnesses of a group have lost entries, probably by a restore: run 'custody recover-group --all --accept-lost-writes'",
 		"group", r.group, "remote_id", holder)
 	proof := &protocol.RecordWatermarks{Group: r.group}
-	for _, member := range l.GetRoute().Members {
+	for _, member := range l.GetGroupConfig().Members {
 		proof.Watermarks = append(proof.Watermarks, protocol.Watermark{Replica: member.Replica, Sequence: rolledBackSequence})
 	}
-	for _, member := range l.GetRoute().Members {
+	for _, member := range l.GetGroupConfig().Members {
 		if member.Replica != r.id {
 			l.reactor.Notify(member.Peer, proof)
 		}
@@ -53,7 +53,7 @@ func (l *Leader) DisqualifyGroup(holder protocol.PeerID) {
 }
 
 // IsMajorityRolledBack reports whether marks prove a rollback of most voters of route, as those of DisqualifyGroup do.
-func IsMajorityRolledBack(route protocol.Route, marks []protocol.Watermark) bool {
+func IsMajorityRolledBack(route protocol.GroupConfig, marks []protocol.Watermark) bool {
 	rolledBackCount := 0
 	for _, mark := range marks {
 		if member, isMember := route.FindReplica(mark.Replica); isMember && !member.IsLearner && mark.Sequence == rolledBackSequence {

@@ -93,8 +93,8 @@ func listFixtureCommands() []protocol.Command {
 
 func createFixtureRecord(t *testing.T, commands []protocol.Command) []byte {
 	members := []protocol.Member{{Peer: 3, Replica: 30}, {Peer: 4, Replica: 40, IsLearner: true}}
-	initial := ledger.New(protocol.Route{})
-	initial.BeginGeneration(protocol.Route{Position: protocol.NewPosition(1, BootstrapIndex), Members: members[:1]}, 0, ledger.UnconfirmedLog{})
+	initial := ledger.New(protocol.GroupConfig{})
+	initial.BeginGeneration(protocol.GroupConfig{Position: protocol.NewPosition(1, BootstrapIndex), Members: members[:1]}, 0, ledger.UnconfirmedLog{})
 	for _, command := range commands {
 		if page, isMerge := command.(*protocol.MergeSurvivor); isMerge {
 			initial.GetRecovery().AwaitWitnesses([]protocol.Member{page.Witness})
@@ -111,7 +111,7 @@ func createFixtureRecord(t *testing.T, commands []protocol.Command) []byte {
 		}))
 	}
 	change, err := proto.Marshal(&raftpb.ConfChange{
-		Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(uint64(members[1].Replica)), Context: protocol.Encode(&protocol.Route{Members: members}),
+		Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(uint64(members[1].Replica)), Context: protocol.Encode(&protocol.GroupConfig{Members: members}),
 	})
 	testassert.RequireNoError(t, err)
 	appendEntry(raftpb.EntryConfChange, change)
@@ -182,8 +182,8 @@ func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 	expected := openFixture.replayRecord(t)
 	status := expected.GetStatus(&protocol.GetGroupStatus{}, 0, 0)
 	if status.ObjectCount != 2 || status.DamagedCount != 1 || status.PendingTransferCount != 2 || status.UnconfirmedWipeCount != 1 ||
-		status.Recovering || len(expected.GetRoute().Members) != 2 {
-		t.Errorf("the snapshot has the status %+v and the route %+v, expected 2 objects, 1 damaged, 2 transfers, 1 wipe and 2 members", status, expected.GetRoute())
+		status.Recovering || len(expected.GetGroupConfig().Members) != 2 {
+		t.Errorf("the snapshot has the status %+v and the route %+v, expected 2 objects, 1 damaged, 2 transfers, 1 wipe and 2 members", status, expected.GetGroupConfig())
 	}
 }
 

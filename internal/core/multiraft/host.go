@@ -94,7 +94,7 @@ func NewHost(config Config) (*Host, error) {
 	}
 	for _, state := range states {
 		restored := h.addReplica(state)
-		table.Routes.MergeRoute(restored.getRoute())
+		table.Routes.MergeGroupConfig(restored.getGroupConfig())
 		restored.poller.beginRestartCheck()
 	}
 	if slices.ContainsFunc(config.Records, func(record []byte) bool { return record == nil }) {

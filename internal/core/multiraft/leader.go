@@ -62,8 +62,8 @@ func (l *Leader) GetReplicaID() protocol.ReplicaID { return l.replica.id }
 // GetStateMachine returns the applied state, which may be stale unless ConfirmRead has confirmed it.
 func (l *Leader) GetStateMachine() statemachine.StateMachine { return l.replica.machine }
 
-// GetRoute returns the applied configuration.
-func (l *Leader) GetRoute() protocol.Route { return l.replica.getRoute() }
+// GetGroupConfig returns the applied configuration.
+func (l *Leader) GetGroupConfig() protocol.GroupConfig { return l.replica.getGroupConfig() }
 
 func (l *Leader) tickLeadership() {
 	l.reportWatermarks()
@@ -128,7 +128,7 @@ func (l *Leader) recordEntries(appended []*raftpb.Entry) {
 	}
 }
 
-func (l *Leader) handleApplied(applied appliedEntry, previous protocol.Route) {
+func (l *Leader) handleApplied(applied appliedEntry, previous protocol.GroupConfig) {
 	if l.proposals[applied.proposal] != nil {
 		l.lastApplied = applied.proposal
 	}
@@ -140,11 +140,11 @@ func (l *Leader) handleApplied(applied appliedEntry, previous protocol.Route) {
 }
 
 // releaseRemovedMembers sends them the new route, because Raft does not tell a member that its removal has committed.
-func (l *Leader) releaseRemovedMembers(previous protocol.Route) {
+func (l *Leader) releaseRemovedMembers(previous protocol.GroupConfig) {
 	for _, member := range previous.Members {
-		if _, isMember := l.GetRoute().FindReplica(member.Replica); !isMember {
+		if _, isMember := l.GetGroupConfig().FindReplica(member.Replica); !isMember {
 			delete(l.followers, member.Replica)
-			l.reactor.Notify(member.Peer, &protocol.DirectoryEntries{Routes: []protocol.Route{l.GetRoute()}})
+			l.reactor.Notify(member.Peer, &protocol.DirectoryEntries{Routes: []protocol.GroupConfig{l.GetGroupConfig()}})
 		}
 	}
 }
@@ -168,13 +168,13 @@ func (l *Leader) proposeChange(changeType raftpb.ConfChangeType, changed protoco
 	if l.replica.isOutdatedLeader() {
 		return // Its route could outrank the right one.
 	}
-	members := slices.DeleteFunc(slices.Clone(l.GetRoute().Members), func(member protocol.Member) bool { return member.Replica == changed.Replica })
+	members := slices.DeleteFunc(slices.Clone(l.GetGroupConfig().Members), func(member protocol.Member) bool { return member.Replica == changed.Replica })
 	if changeType != raftpb.ConfChangeRemoveNode {
 		members = append(members, changed)
 	}
 	// Raft refuses the change while an earlier one is unapplied, so members is derived from the latest configuration.
 	_ = l.replica.node.ProposeConfChange(&raftpb.ConfChange{
-		Type: changeType.Enum(), NodeId: new(uint64(changed.Replica)), Context: protocol.Encode(&protocol.Route{Members: members}),
+		Type: changeType.Enum(), NodeId: new(uint64(changed.Replica)), Context: protocol.Encode(&protocol.GroupConfig{Members: members}),
 	})
 	l.replica.host.markDirty(l.replica)
 }

@@ -40,24 +40,24 @@ func (h *Host) flushOutbox() {
 
 // findPeer returns the peer that runs a replica of the group, or zero.
 func (r *Replica) findPeer(id protocol.ReplicaID) protocol.PeerID {
-	if member, found := r.getRoute().FindReplica(id); found {
+	if member, found := r.getGroupConfig().FindReplica(id); found {
 		return member.Peer
 	}
 	if r.lastSender.Replica == id {
 		return r.lastSender.Peer
 	}
-	member, _ := r.host.table.Routes.GetRoute(r.group).FindReplica(id)
+	member, _ := r.host.table.Routes.GetGroupConfig(r.group).FindReplica(id)
 	return member.Peer
 }
 
 // acceptsPeer reports whether a peer may send Raft messages and watermarks to this replica. Any peer can gossip a route,
 // so a peer that only the gossiped route lists is accepted only while the replica hears no other leader.
 func (r *Replica) acceptsPeer(peer protocol.PeerID) bool {
-	if r.getRoute().HasPeer(peer) || r.machine == nil && peer == r.recruiter {
+	if r.getGroupConfig().HasPeer(peer) || r.machine == nil && peer == r.recruiter {
 		return true
 	}
 	hasOtherLeader := r.leader != 0 && r.GetLeaderPeer() != peer && r.host.reactor.GetNow()-r.lastLeaderTime < timing.ElectionTimeout
-	return r.host.table.Routes.GetRoute(r.group).HasPeer(peer) && (r.machine == nil || !hasOtherLeader)
+	return r.host.table.Routes.GetGroupConfig(r.group).HasPeer(peer) && (r.machine == nil || !hasOtherLeader)
 }
 
 func newNonWitnessError(peer protocol.PeerID, group protocol.GroupID) *protocol.Error {
@@ -129,7 +129,7 @@ func (h *Host) handleRaftBatch(request reactor.Request, batch *protocol.RaftBatc
 // stepMessage passes a message from another witness to Raft, unless a rule of the restart check forbids it.
 func (r *Replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 	sender := protocol.ReplicaID(message.GetFrom())
-	if member, isKnown := r.getRoute().FindReplica(sender); isKnown && member.Peer != peer ||
+	if member, isKnown := r.getGroupConfig().FindReplica(sender); isKnown && member.Peer != peer ||
 		!r.IsActive() || !isWellFormed(message, r.host.decoder) || sender == r.id {
 		return
 	}

@@ -51,10 +51,10 @@ func (p *poller) scheduleRound(delay time.Duration) {
 
 func (p *poller) startRound() {
 	r := p.replica
-	round, gossiped := &pollRound{Poll: restart.NewPoll(r.getRoute())}, r.host.table.Routes.GetRoute(r.group)
+	round, gossiped := &pollRound{Poll: restart.NewPoll(r.getGroupConfig())}, r.host.table.Routes.GetGroupConfig(r.group)
 	p.round = round
-	round.MergeRoute(gossiped)
-	p.askMembers(round, r.getRoute())
+	round.MergeGroupConfig(gossiped)
+	p.askMembers(round, r.getGroupConfig())
 	p.askMembers(round, gossiped)
 	// Only such a poll can admit the replica or lower its required log tail, so it must find any evidence of a rollback.
 	if r.getPhase() == restart.PhaseChecking || r.mayLackEntries() {
@@ -86,7 +86,7 @@ func (p *poller) handleMemberPoll(member protocol.Member) {
 // scheduleRetry asks a voter whose call has failed once more, if a silent peer keeps the round running.
 // Until it has that answer, the replica cannot take the place of a voter that fails.
 func (p *poller) scheduleRetry(round *pollRound, peer protocol.PeerID) {
-	member, isMember := round.GetRoute().FindPeer(peer)
+	member, isMember := round.GetGroupConfig().FindPeer(peer)
 	if !isMember || !p.isAwaitingVoters() || slices.Contains(round.retried, peer) {
 		return
 	}
@@ -98,7 +98,7 @@ func (p *poller) scheduleRetry(round *pollRound, peer protocol.PeerID) {
 	})
 }
 
-func (p *poller) askMembers(round *pollRound, route protocol.Route) {
+func (p *poller) askMembers(round *pollRound, route protocol.GroupConfig) {
 	for _, member := range route.Members {
 		p.askPeer(round, member.Peer)
 	}
@@ -135,9 +135,9 @@ func (p *poller) sendPoll(round *pollRound, peer protocol.PeerID) {
 		if err != nil {
 			p.scheduleRetry(round, peer)
 		} else if answer.Route.Group == r.group {
-			r.check.RecordAnswer(round.Poll, r.getRoute().Position, answer)
-			if round.MergeRoute(answer.Route) {
-				r.host.table.Routes.MergeRoute(answer.Route)
+			r.check.RecordAnswer(round.Poll, r.getGroupConfig().Position, answer)
+			if round.MergeGroupConfig(answer.Route) {
+				r.host.table.Routes.MergeGroupConfig(answer.Route)
 				p.askMembers(round, answer.Route)
 			}
 		}
@@ -149,7 +149,7 @@ func (p *poller) evaluateRound(round *pollRound) {
 	r := p.replica
 	var decision restart.Decision
 	decision, r.check = restart.Decide(r.check, round.Poll, restart.Facts{
-		Replica: r.id, Phase: r.getPhase(), Route: r.getRoute().Position, Tail: r.getTail(),
+		Replica: r.id, Phase: r.getPhase(), Route: r.getGroupConfig().Position, Tail: r.getTail(),
 		HasWritten: r.sequence > 0, HasPendingCalls: round.pendingCount > 0,
 	})
 	if decision.Action == restart.ActionAwaitAnswers {
@@ -179,7 +179,7 @@ func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
 	replica := h.GetReplica(group)
 	if replica == nil {
 		return &protocol.ReplicaState{
-			Route: h.table.Routes.GetRoute(group), Watermarks: slices.Clone(h.monitored[group]), MemberWatermarks: slices.Clone(h.monitoredByMembers[group]),
+			Route: h.table.Routes.GetGroupConfig(group), Watermarks: slices.Clone(h.monitored[group]), MemberWatermarks: slices.Clone(h.monitoredByMembers[group]),
 		}
 	}
 	tail := replica.getTail()
@@ -203,7 +203,7 @@ func (h *Host) handlePoll(request reactor.Request, query *protocol.PollReplica) 
 		return
 	}
 	state.Uplink = h.GetUplink()
-	if member, isMember := replica.getRoute().FindPeer(request.Caller.ID); isMember {
+	if member, isMember := replica.getGroupConfig().FindPeer(request.Caller.ID); isMember {
 		replica.poller.handleMemberPoll(member)
 		if replica.leadership != nil {
 			replica.leadership.recordPoll(member.Replica)

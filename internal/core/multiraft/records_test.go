@@ -15,7 +15,7 @@ func TestEachReplicaKeepsTheWritesBeforeItsFirstLostOne(t *testing.T) {
 		for group := range protocol.GroupID(3) {
 			write := protocol.ReplicaWrite{Group: group, Replica: 1, Sequence: sequence, Term: 1}
 			if sequence == 0 {
-				route := protocol.Route{Group: group, Position: protocol.NewPosition(0, 1), Members: []protocol.Member{{Peer: 1, Replica: 1}}}
+				route := protocol.GroupConfig{Group: group, Position: protocol.NewPosition(0, 1), Members: []protocol.Member{{Peer: 1, Replica: 1}}}
 				write.Snapshot, write.SnapshotTerm = ledger.New(route).EncodeSnapshot(), 1
 			} else {
 				write.Entries = []protocol.RaftEntry{{Term: 1, Index: 1 + sequence}}

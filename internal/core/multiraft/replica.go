@@ -40,7 +40,7 @@ type Replica struct {
 	boot             uint32 // A random ID of this process, which is never zero.
 	bootSequence     uint64 // The number of writes that this process found on the disk.
 	durableSequence  uint64
-	durableRoute     protocol.Route
+	durableRoute     protocol.GroupConfig
 	durableTail      logTail
 	hasUnwrittenBoot bool   // The log lacks the first watermark of another member's boot.
 	writtenCommit    uint64 // The commit index in the last submitted write.
@@ -68,7 +68,7 @@ type Replica struct {
 
 func newReplica(host *Host, state *replicaState) *Replica {
 	r := &Replica{
-		replicaState: state, host: host, durableSequence: state.sequence, durableRoute: state.getRoute(),
+		replicaState: state, host: host, durableSequence: state.sequence, durableRoute: state.getGroupConfig(),
 		boot: host.reactor.Random.Uint32() | 1, bootSequence: state.sequence, writtenCommit: state.commit,
 		durableTail: state.getTail(), lastLeaderTime: host.reactor.GetNow(),
 	}
@@ -111,7 +111,7 @@ func (r *Replica) stopRaft() {
 
 // IsActive reports whether the replica may exchange Raft messages and answer requests.
 func (r *Replica) IsActive() bool {
-	generation := r.host.table.Routes.GetRoute(r.group).Position.GetGeneration()
+	generation := r.host.table.Routes.GetGroupConfig(r.group).Position.GetGeneration()
 	return r.node != nil && !r.host.writer.isStalled() && !r.host.isRevoked() && !r.isForked() &&
 		(r.machine == nil || generation <= r.machine.GetApplied().GetGeneration())
 }
@@ -143,7 +143,7 @@ func (r *Replica) tickReplica() {
 		r.compactLog()
 		if r.leadership != nil {
 			// The bootstrap member of a generation keeps polling until it has voters, because another recovery may have replaced it.
-			if r.getRoute().CountVoters() > 1 {
+			if r.getGroupConfig().CountVoters() > 1 {
 				r.lastLeaderTime = now
 			}
 			r.leadership.tickLeadership()
@@ -159,20 +159,20 @@ func (r *Replica) tickReplica() {
 
 // isListed reports whether the newest known route has the replica.
 func (r *Replica) isListed() bool {
-	_, isMember := r.host.table.Routes.GetRoute(r.group).FindReplica(r.id)
+	_, isMember := r.host.table.Routes.GetGroupConfig(r.group).FindReplica(r.id)
 	return isMember
 }
 
 // IsOutdated reports whether a route that is newer than the replica's own omits it, or shows that it must not lead.
 // It must then answer no request, but keeps voting until a poll shows that the group no longer needs it.
 func (r *Replica) IsOutdated() bool {
-	return r.host.table.Routes.GetRoute(r.group).Position > r.getRoute().Position && !r.isListed() || r.isOutdatedLeader()
+	return r.host.table.Routes.GetGroupConfig(r.group).Position > r.getGroupConfig().Position && !r.isListed() || r.isOutdatedLeader()
 }
 
 // isOutdatedLeader reports whether the replica leads although its log lacks the configuration change of a known route.
 // It has then been deposed, or its whole majority was restored from backups.
 func (r *Replica) isOutdatedLeader() bool {
-	return r.leadsWithoutRoute(r.host.table.Routes.GetRoute(r.group).Position)
+	return r.leadsWithoutRoute(r.host.table.Routes.GetGroupConfig(r.group).Position)
 }
 
 // ContradictsRoute reports whether a route at known would show the replica to be forked or an outdated leader.
@@ -181,7 +181,7 @@ func (r *Replica) ContradictsRoute(known protocol.Position) bool {
 }
 
 func (r *Replica) leadsWithoutRoute(known protocol.Position) bool {
-	if r.leadership == nil || known <= r.getRoute().Position {
+	if r.leadership == nil || known <= r.getGroupConfig().Position {
 		return false
 	}
 	index := known.GetIndex()
@@ -191,11 +191,11 @@ func (r *Replica) leadsWithoutRoute(known protocol.Position) bool {
 // isForked reports whether the replica has applied another entry at the position of a known route.
 // Its log then contradicts that of other witnesses, so it counts as disqualified.
 func (r *Replica) isForked() bool {
-	return r.hasSkippedRoute(r.host.table.Routes.GetRoute(r.group).Position)
+	return r.hasSkippedRoute(r.host.table.Routes.GetGroupConfig(r.group).Position)
 }
 
 func (r *Replica) hasSkippedRoute(known protocol.Position) bool {
-	return r.machine != nil && known > r.getRoute().Position && known <= r.machine.GetApplied()
+	return r.machine != nil && known > r.getGroupConfig().Position && known <= r.machine.GetApplied()
 }
 
 func (r *Replica) processReadies() {
@@ -273,7 +273,7 @@ func (r *Replica) appendToStorage(message *raftpb.Message) {
 		}
 		r.installMachine(r.receivedMachine, snapshot.GetMetadata().GetTerm())
 		r.unapplied = nil // Its tests belong to the replaced state machine.
-		r.host.table.Routes.MergeRoute(r.getRoute())
+		r.host.table.Routes.MergeGroupConfig(r.getGroupConfig())
 	}
 	assertNoError(r.entries.Append(message.GetEntries()))
 	if r.leadership != nil {
@@ -294,7 +294,7 @@ func (r *Replica) appendToStorage(message *raftpb.Message) {
 func (r *Replica) submitWrite(write protocol.ReplicaWrite, responses []*raftpb.Message) {
 	r.sequence++
 	write.Sequence, r.writtenCommit, r.hasUnwrittenBoot = r.sequence, write.Commit, false
-	sequence, route, tail := r.sequence, r.getRoute(), r.getTail()
+	sequence, route, tail := r.sequence, r.getGroupConfig(), r.getTail()
 	r.unsyncedResponses = append(r.unsyncedResponses, responses)
 	r.host.writer.enqueueWrite(r, write, func() {
 		r.durableSequence, r.durableRoute, r.durableTail = sequence, route, tail
@@ -338,7 +338,7 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 		if entry.GetIndex() <= r.getAppliedIndex() {
 			continue
 		}
-		previous, previousFormat := r.getRoute(), r.machine.GetFormat()
+		previous, previousFormat := r.getGroupConfig(), r.machine.GetFormat()
 		r.machine.AdvanceClock(r.host.reactor.GetNow())
 		applied, err := r.applyEntry(entry)
 		assertNoError(err)
@@ -350,7 +350,7 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 			r.containRaftPanic(func() { r.node.ApplyConfChange(applied.change) })
 			// A removed witness deletes its replica only after at least half of the voters report this write.
 			r.submitWrite(r.newWrite(nil), nil)
-			r.host.table.Routes.MergeRoute(r.getRoute())
+			r.host.table.Routes.MergeGroupConfig(r.getGroupConfig())
 		}
 		if r.machine.GetFormat() != previousFormat {
 			// An older release replays the log up to the written commit index, and so refuses it at its start.

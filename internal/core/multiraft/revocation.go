@@ -25,7 +25,7 @@ func (h *Host) ResignLeaderships() {
 // ListRoutePositions returns the position of the applied route of each replica.
 func (h *Host) ListRoutePositions() (positions []protocol.GroupPosition) {
 	for _, replica := range h.ordered {
-		positions = append(positions, protocol.GroupPosition{Group: replica.group, Position: replica.getRoute().Position})
+		positions = append(positions, protocol.GroupPosition{Group: replica.group, Position: replica.getGroupConfig().Position})
 	}
 	return positions
 }

@@ -68,7 +68,7 @@ func (e *electionTimer) isAwaitingSlowLeader() bool {
 // For as long as its own slowdown extends the election timeout, Raft gets a response that confirms no read and no entry.
 func (l *Leader) excuseSlowFollowers() {
 	delay := min(2*(l.reactor.ScaleTimeout(timing.ElectionTimeout)-timing.ElectionTimeout), maxElectionDelay)
-	for _, member := range l.GetRoute().Members {
+	for _, member := range l.GetGroupConfig().Members {
 		if idleDuration := l.GetIdleDuration(member); idleDuration > 3*timing.TickInterval && idleDuration < delay {
 			// Raft returns an error only for a member that it does not know yet.
 			_ = l.replica.node.Step(&raftpb.Message{

@@ -88,11 +88,11 @@ func (r *Replica) stepSnapshot(complete *incomingSnapshot) error {
 	if err != nil {
 		return err
 	}
-	if index := received.GetApplied().GetIndex(); message.GetType() != raftpb.MsgSnap || received.GetRoute().Group != r.group ||
-		!isValidMembership(received.GetRoute().Members) || index == 0 || index != message.GetSnapshot().GetMetadata().GetIndex() {
-		return protocol.NewError(protocol.CodeInvalid, "snapshot of group %d at index %d does not match its message", received.GetRoute().Group, index)
+	if index := received.GetApplied().GetIndex(); message.GetType() != raftpb.MsgSnap || received.GetGroupConfig().Group != r.group ||
+		!isValidMembership(received.GetGroupConfig().Members) || index == 0 || index != message.GetSnapshot().GetMetadata().GetIndex() {
+		return protocol.NewError(protocol.CodeInvalid, "snapshot of group %d at index %d does not match its message", received.GetGroupConfig().Group, index)
 	}
-	message.Snapshot.Metadata.ConfState = newConfState(received.GetRoute())
+	message.Snapshot.Metadata.ConfState = newConfState(received.GetGroupConfig())
 	r.receivedMachine, message.Snapshot.Data = received, slices.Concat(complete.decoded...)
 	r.stepMessage(complete.sender, message)
 	r.processReadies() // If Raft accepts the snapshot, this installs receivedMachine.

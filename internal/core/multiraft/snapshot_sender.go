@@ -88,7 +88,7 @@ func (s *snapshotSender) sendChunk() {
 
 func (s *snapshotSender) handleReply(endOffset int, roundTrip time.Duration, err error) {
 	s.inFlightCount--
-	switch _, isMember := s.leadership.GetRoute().FindReplica(s.target.Replica); {
+	switch _, isMember := s.leadership.GetGroupConfig().FindReplica(s.target.Replica); {
 	case s.hasEnded:
 	case err != nil || !s.leadership.IsCurrent() || !isMember:
 		s.endTransfer(raft.SnapshotFailure)

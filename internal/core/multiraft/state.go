@@ -41,20 +41,20 @@ func newReplicaState(group protocol.GroupID, id protocol.ReplicaID) *replicaStat
 // newBootstrapState returns the state of a replica that starts from a state machine instead of joining a leader.
 func newBootstrapState(id protocol.ReplicaID, initial statemachine.StateMachine) *replicaState {
 	const bootstrapTerm = 1
-	state := newReplicaState(initial.GetRoute().Group, id)
+	state := newReplicaState(initial.GetGroupConfig().Group, id)
 	state.installMachine(initial, bootstrapTerm)
 	state.term = bootstrapTerm
 	return state
 }
 
-func (s *replicaState) getRoute() protocol.Route {
+func (s *replicaState) getGroupConfig() protocol.GroupConfig {
 	if s.machine == nil {
-		return protocol.Route{Group: s.group}
+		return protocol.GroupConfig{Group: s.group}
 	}
-	return s.machine.GetRoute()
+	return s.machine.GetGroupConfig()
 }
 
-func newConfState(route protocol.Route) *raftpb.ConfState {
+func newConfState(route protocol.GroupConfig) *raftpb.ConfState {
 	configuration := &raftpb.ConfState{}
 	for _, member := range route.Members {
 		if member.IsLearner {
@@ -137,7 +137,7 @@ func decodeChange(entry *raftpb.Entry) (*raftpb.ConfChange, []protocol.Member, e
 	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
 		return nil, nil, err
 	}
-	var route protocol.Route
+	var route protocol.GroupConfig
 	err := protocol.Decode(change.GetContext(), &route)
 	return change, route.Members, err
 }

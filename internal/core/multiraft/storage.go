@@ -9,14 +9,14 @@ type raftStorage struct{ *replicaState }
 
 // InitialState implements raft.Storage.
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return &raftpb.HardState{Term: new(s.term), Vote: new(uint64(s.vote)), Commit: new(s.commit)}, newConfState(s.getRoute()), nil
+	return &raftpb.HardState{Term: new(s.term), Vote: new(uint64(s.vote)), Commit: new(s.commit)}, newConfState(s.getGroupConfig()), nil
 }
 
 // Snapshot implements raft.Storage. It returns only the metadata of the applied state; sendSnapshot adds the data.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	index := s.getAppliedIndex()
 	return &raftpb.Snapshot{
-		Metadata: &raftpb.SnapshotMetadata{Index: new(index), Term: new(s.getTerm(index)), ConfState: newConfState(s.getRoute())},
+		Metadata: &raftpb.SnapshotMetadata{Index: new(index), Term: new(s.getTerm(index)), ConfState: newConfState(s.getGroupConfig())},
 	}, nil
 }
 

@@ -62,7 +62,7 @@ func isValidMembership(members []protocol.Member) bool {
 		}
 		isListed[member.Replica] = true
 	}
-	return protocol.Route{Members: members}.CountVoters() > 0
+	return protocol.GroupConfig{Members: members}.CountVoters() > 0
 }
 
 // containRaftPanic disqualifies the replica if Raft panics in call, as it does on input that contradicts its state.

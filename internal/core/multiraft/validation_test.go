@@ -26,7 +26,7 @@ const (
 	leaderTerm = 2
 )
 
-var initialRoute = protocol.Route{Position: BootstrapIndex, Members: []protocol.Member{{Peer: 1, Replica: 1}, {Peer: 2, Replica: 2}, {Peer: 3, Replica: 3}}}
+var initialRoute = protocol.GroupConfig{Position: BootstrapIndex, Members: []protocol.Member{{Peer: 1, Replica: 1}, {Peer: 2, Replica: 2}, {Peer: 3, Replica: 3}}}
 
 // messageFixture is one host, whose replica 1 follows replica 2. The other peers answer only polls. Peer and replica IDs are equal.
 type messageFixture struct {
@@ -121,7 +121,7 @@ func (f *messageFixture) deliverRaftMessage(sender protocol.PeerID, message *raf
 // gossipOutsider makes the gossiped route list a peer that the group has not added.
 func (f *messageFixture) gossipOutsider() {
 	members := append(slices.Clone(initialRoute.Members), protocol.Member{Peer: outsiderID, Replica: outsiderID})
-	f.table.Routes.MergeRoute(protocol.Route{Position: initialRoute.Position + 1, Members: members})
+	f.table.Routes.MergeGroupConfig(protocol.GroupConfig{Position: initialRoute.Position + 1, Members: members})
 }
 
 // newAppend returns an append that commits one entry after the first snapshot.
@@ -134,7 +134,7 @@ func newAppend(term uint64, entryType raftpb.EntryType, data []byte) *raftpb.Mes
 }
 
 func encodeChange(changeType raftpb.ConfChangeType, members ...protocol.Member) []byte {
-	encoded, err := proto.Marshal(&raftpb.ConfChange{Type: &changeType, NodeId: new(uint64(3)), Context: protocol.Encode(&protocol.Route{Members: members})})
+	encoded, err := proto.Marshal(&raftpb.ConfChange{Type: &changeType, NodeId: new(uint64(3)), Context: protocol.Encode(&protocol.GroupConfig{Members: members})})
 	assertNoError(err)
 	return encoded
 }
@@ -205,7 +205,7 @@ func TestEmptyReplicaAcceptsOnlyTheSnapshotOfAWitness(t *testing.T) {
 	f.deliverMessage(leaderID, &protocol.RaftBatch{Packets: []protocol.RaftPacket{{Group: group, Message: f.encodeRaftMessage(leaderID, id, early)}}})
 	for _, sender := range []protocol.PeerID{outsiderID, leaderID} {
 		members := []protocol.Member{{Peer: sender, Replica: protocol.ReplicaID(sender)}, {Peer: localID, Replica: id, IsLearner: true}}
-		state := newBootstrapState(id, ledger.New(protocol.Route{Group: group, Position: BootstrapIndex, Members: members}))
+		state := newBootstrapState(id, ledger.New(protocol.GroupConfig{Group: group, Position: BootstrapIndex, Members: members}))
 		snapshot, err := raftStorage{state}.Snapshot()
 		testassert.RequireNoError(t, err)
 		f.deliverMessage(sender, &protocol.SnapshotChunk{
@@ -224,7 +224,7 @@ func FuzzRaftMessages(fuzzer *testing.F) {
 	const stepSize = 8
 	fuzzer.Add([]byte{byte(raftpb.MsgApp), 0, 2, 1, 1, 2, 1, 0}, []byte{0xc1})
 	fuzzer.Add([]byte{byte(raftpb.MsgApp), 0, 2, 1, 1, 2, 2, 0}, encodeChange(raftpb.ConfChangeRemoveNode, initialRoute.Members[:2]...))
-	fuzzer.Add([]byte{byte(raftpb.MsgSnap), 0, 2, 1, 5, 5, 0, 0}, ledger.New(protocol.Route{Position: 5, Members: initialRoute.Members}).EncodeSnapshot())
+	fuzzer.Add([]byte{byte(raftpb.MsgSnap), 0, 2, 1, 5, 5, 0, 0}, ledger.New(protocol.GroupConfig{Position: 5, Members: initialRoute.Members}).EncodeSnapshot())
 	fuzzer.Add([]byte{
 		byte(raftpb.MsgTimeoutNow), 0, 2, 0, 0, 0, 0, 0, byte(raftpb.MsgVoteResp), 0, 3, 0, 0, 0, 0, 0,
 		byte(raftpb.MsgAppResp), 0, 3, 0, 2, 0, 0, 1, byte(raftpb.MsgAppResp), 1, 3, 0, 9, 0, 0, 1, byte(raftpb.MsgHeartbeatResp), 1, 3, 0, 0, 0, 0, 1,

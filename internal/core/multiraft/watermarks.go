@@ -56,11 +56,11 @@ func (r *Replica) getOwnWatermark() protocol.Watermark {
 // getWatermarks returns the replica's own watermark and those that it knows of the other members.
 // Every vote and acknowledgement carries them, so whoever counts one also has evidence of the write behind it.
 func (r *Replica) getWatermarks() []protocol.Watermark {
-	return r.appendWatermarks(make([]protocol.Watermark, 0, 1+len(r.getRoute().Members)))
+	return r.appendWatermarks(make([]protocol.Watermark, 0, 1+len(r.getGroupConfig().Members)))
 }
 
 func (r *Replica) appendWatermarks(marks []protocol.Watermark) []protocol.Watermark {
-	route := r.getRoute()
+	route := r.getGroupConfig()
 	marks = append(marks, r.getOwnWatermark())
 	for _, mark := range r.watermarks {
 		if _, isMember := route.FindReplica(mark.Replica); isMember && mark.Replica != r.id {
@@ -108,7 +108,7 @@ func (h *Host) handleRecordWatermarks(request reactor.Request, message *protocol
 		known := h.monitored[message.Group]
 		known.mergeMarks(message.Watermarks)
 		h.monitored[message.Group] = known
-		if h.table.Routes.GetRoute(message.Group).HasPeer(request.Caller.ID) {
+		if h.table.Routes.GetGroupConfig(message.Group).HasPeer(request.Caller.ID) {
 			reported := h.monitoredByMembers[message.Group]
 			reported.mergeMarks(message.Watermarks)
 			h.monitoredByMembers[message.Group] = reported
@@ -119,7 +119,7 @@ func (h *Host) handleRecordWatermarks(request reactor.Request, message *protocol
 // reportWatermarks copies the watermarks to the group's monitors while some voter is not receiving them.
 // Without that, a rollback could go unnoticed whenever the few witnesses that saw a write are unreachable.
 func (l *Leader) reportWatermarks() {
-	isDegraded := slices.ContainsFunc(l.GetRoute().Members, func(member protocol.Member) bool {
+	isDegraded := slices.ContainsFunc(l.GetGroupConfig().Members, func(member protocol.Member) bool {
 		return !member.IsLearner && l.GetIdleDuration(member) > 2*timing.TickInterval
 	})
 	if !isDegraded {

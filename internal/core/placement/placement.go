@@ -27,7 +27,7 @@ const sampleSize = 16
 // isAllowed accepts. It draws a uniform sample, and orders it with suspect peers last and
 // otherwise by ascending getPenalty. A count below sampleSize omits the end of that order.
 func ChoosePeers(
-	r *reactor.Reactor, table *directory.Table, route protocol.Route, count int,
+	r *reactor.Reactor, table *directory.Table, route protocol.GroupConfig, count int,
 	isAllowed func(protocol.PeerID) bool, getPenalty func(protocol.PeerRecord) int,
 ) []protocol.PeerID {
 	const suspectPenalty = 1 << 24

@@ -15,7 +15,7 @@ const CandidateCount = sampleSize * 3 / 4
 type Pool struct {
 	Reactor *reactor.Reactor
 	Table   *directory.Table
-	Route   protocol.Route
+	Route   protocol.GroupConfig
 	// Describe returns the current facts about a peer, apart from ID, IsCollector and IsSuspect.
 	Describe func(protocol.PeerRecord) (facts Candidate, isAllowed bool)
 	// Collector is zero, or the peer that the leader has chosen for small batches.

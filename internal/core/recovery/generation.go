@@ -42,7 +42,7 @@ func (r *Run) sendPolls(peers []protocol.PeerID, request *protocol.PollGroups, d
 // confirmPoll asks the members of the newest route again, until it is a route that was known before they were asked.
 // An earlier answer may precede the replica of a witness that was recruited during the poll.
 func (r *Run) confirmPoll(g *groupRun, done func()) {
-	g.poll.route = r.config.Table.Routes.GetRoute(g.Group)
+	g.poll.route = r.config.Table.Routes.GetGroupConfig(g.Group)
 	if g.poll.checkMajorityIsLost() != nil {
 		done()
 		return
@@ -52,9 +52,9 @@ func (r *Run) confirmPoll(g *groupRun, done func()) {
 		if state.Replica != 0 {
 			g.poll.sources = append(g.poll.sources, sourceReplica{member.Peer, *state})
 		}
-		r.config.Table.Routes.MergeRoute(state.Route)
+		r.config.Table.Routes.MergeGroupConfig(state.Route)
 	}, func() {
-		if r.config.Table.Routes.GetRoute(g.Group).Position == g.poll.route.Position {
+		if r.config.Table.Routes.GetGroupConfig(g.Group).Position == g.poll.route.Position {
 			done()
 		} else {
 			r.confirmPoll(g, done)
@@ -85,7 +85,7 @@ func (r *Run) recordStates(peer protocol.PeerID, states *protocol.GroupStates) {
 	for _, state := range states.Replicas {
 		if g := r.groupsByID[state.Route.Group]; g != nil {
 			g.poll.sources = append(g.poll.sources, sourceReplica{peer, state})
-			r.config.Table.Routes.MergeRoute(state.Route)
+			r.config.Table.Routes.MergeGroupConfig(state.Route)
 		}
 	}
 	for _, claim := range states.Claims {
@@ -141,7 +141,7 @@ func (r *Run) resumeGeneration(g *groupRun, status *protocol.GroupStatus) error 
 	if !g.acceptsCopies && g.checkNeedsRecovery() != nil {
 		return g.checkNeedsRecovery()
 	}
-	g.route = r.config.Table.Routes.GetRoute(g.Group)
+	g.route = r.config.Table.Routes.GetGroupConfig(g.Group)
 	g.Generation, g.IsResumed = g.route.Position.GetGeneration(), true
 	// Of a finished recovery only the quarantined versions remain, and the names whose headers a rescue may have made readable.
 	g.IsOpen, g.IsFinished, g.ConfirmsAbsence = !status.Recovering, !status.Recovering, !status.Recovering
@@ -258,12 +258,12 @@ func (r *Run) bootstrapGenerations(done func()) {
 			Group: g.Group, Generation: g.Generation, AwaitedWitnesses: g.plan.awaitedWitnesses, MayBeForked: g.poll.mayBeForked(),
 			AcceptsLostWrites: r.options.AcceptsLostWrites, Format: g.plan.format,
 		}
-		callPeer(r, g.plan.bootstrapMember, request, func(route *protocol.Route, err error) {
+		callPeer(r, g.plan.bootstrapMember, request, func(route *protocol.GroupConfig, err error) {
 			if err != nil {
 				g.Err = fmt.Errorf("start generation %d on peer %s, which is safe to repeat: %w", g.Generation, g.plan.bootstrapMember, err)
 			} else {
 				g.route = *route
-				r.config.Table.Routes.MergeRoute(g.route)
+				r.config.Table.Routes.MergeGroupConfig(g.route)
 			}
 			done()
 		})

@@ -30,7 +30,7 @@ func (s *Service) handleListCopies(request reactor.Request, query *protocol.List
 		for _, ref := range s.config.Holder.Reconciler.FenceGroup(route) {
 			isWiping[ref] = true
 		}
-		s.addFence(s.config.Table.Routes.GetRoute(route.Group))
+		s.addFence(s.config.Table.Routes.GetGroupConfig(route.Group))
 		if hasEarlierLedger(s.config.Witness.GetReplicaState(route.Group), route.Position.GetGeneration()) {
 			page.UnmergedGroups = append(page.UnmergedGroups, route.Group)
 		}
@@ -68,7 +68,7 @@ func (s *Service) isRecoveringWitness(caller protocol.PeerID, query *protocol.Li
 	if len(query.Groups) != 1 || len(query.Fences) != 1 || query.Fences[0].Group != query.Groups[0] {
 		return false
 	}
-	route := s.config.Table.Routes.GetRoute(query.Groups[0])
+	route := s.config.Table.Routes.GetGroupConfig(query.Groups[0])
 	return route.Position.GetGeneration() > 0 && route.HasPeer(caller)
 }
 

@@ -50,7 +50,7 @@ func (s *Service) watchReplicas() {
 
 // mergeReplica offers the ledger of a superseded replica to the new generation, which may await it, and then deletes the replica.
 func (s *Service) mergeReplica(replica *multiraft.Replica) {
-	events, group := s.config.Reactor, replica.GetStateMachine().GetRoute().Group
+	events, group := s.config.Reactor, replica.GetStateMachine().GetGroupConfig().Group
 	pages, restartCount := s.config.Witness.CreateMergePages(replica), 0
 	var sendPage func(index int)
 	sendPage = func(index int) {

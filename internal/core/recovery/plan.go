@@ -23,7 +23,7 @@ type sourceReplica struct {
 
 // groupPoll is what the peers that are neither revoked nor retired reported about one group.
 type groupPoll struct {
-	route   protocol.Route // The newest known.
+	route   protocol.GroupConfig // The newest known.
 	sources []sourceReplica
 	claims  []protocol.GenerationClaim // Distinct.
 }

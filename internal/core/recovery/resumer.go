@@ -77,7 +77,7 @@ func (r *resumer) startRun(askedPeers []protocol.PeerID, unresponsivePeers map[p
 	if len(askedPeers) != r.askedCount {
 		r.askedCount, r.stalledRunCount = len(askedPeers), 0
 	}
-	route := r.leader.GetRoute()
+	route := r.leader.GetGroupConfig()
 	run := NewRun(Config{Reactor: r.config.Reactor, Table: r.config.Table, ReplyTimeout: leaderReplyTimeout}, []protocol.GroupID{route.Group}, Options{})
 	run.localWitness, run.skippedPeers, run.unresponsivePeers = r.config.Witness, askedPeers, unresponsivePeers
 	run.groups[0].route, run.groups[0].Generation, run.nextStep = route, route.Position.GetGeneration(), StepList

@@ -128,8 +128,8 @@ type Run struct {
 type groupRun struct {
 	Result
 	poll       groupPoll
-	plan       *generationPlan // Nil if the run resumes a generation.
-	route      protocol.Route  // Of Generation, unless this is a dry run.
+	plan       *generationPlan      // Nil if the run resumes a generation.
+	route      protocol.GroupConfig // Of Generation, unless this is a dry run.
 	candidates map[protocol.ObjectID][]candidate
 	// unmergedWitnesses had a ledger of an earlier generation when they listed their copies. They have no replica IDs.
 	unmergedWitnesses []protocol.Member

@@ -38,7 +38,7 @@ type ServiceConfig struct {
 type Service struct {
 	config        ServiceConfig
 	claims        map[protocol.GroupID]protocol.GenerationClaim
-	fences        map[protocol.GroupID]protocol.Route
+	fences        map[protocol.GroupID]protocol.GroupConfig
 	hasLostClaims bool
 
 	isDirty             bool // No running or finished save has all claims and fences.
@@ -51,14 +51,14 @@ type Service struct {
 func StartService(config ServiceConfig, saved protocol.SavedGenerations) {
 	s := &Service{
 		config: config, hasLostClaims: saved.HasLostClaims,
-		claims: map[protocol.GroupID]protocol.GenerationClaim{}, fences: map[protocol.GroupID]protocol.Route{},
+		claims: map[protocol.GroupID]protocol.GenerationClaim{}, fences: map[protocol.GroupID]protocol.GroupConfig{},
 	}
 	for _, claim := range saved.Claims {
 		s.claims[claim.Group] = claim
 	}
 	for _, route := range saved.Fences {
 		s.fences[route.Group] = route
-		config.Table.Routes.MergeRoute(route)
+		config.Table.Routes.MergeGroupConfig(route)
 	}
 	s.importDirectory()
 	s.watchReplicas()
@@ -78,12 +78,12 @@ func (s *Service) importDirectory() {
 		}
 	}
 	for _, group := range table.GetArchive().ListGroupIDs() {
-		s.addFence(table.Routes.GetRoute(group))
+		s.addFence(table.Routes.GetGroupConfig(group))
 	}
 	s.runAfterSave(func(error) {})
 }
 
-func (s *Service) addFence(route protocol.Route) {
+func (s *Service) addFence(route protocol.GroupConfig) {
 	if route.Position.GetGeneration() > s.fences[route.Group].Position.GetGeneration() {
 		s.fences[route.Group], s.isDirty = route, true
 	}
@@ -118,7 +118,7 @@ func (s *Service) startSave() {
 	}
 	s.config.Disk.SaveGenerations(&protocol.SavedGenerations{
 		Claims:        slices.SortedFunc(maps.Values(s.claims), func(left, right protocol.GenerationClaim) int { return cmp.Compare(left.Group, right.Group) }),
-		Fences:        slices.SortedFunc(maps.Values(s.fences), func(left, right protocol.Route) int { return cmp.Compare(left.Group, right.Group) }),
+		Fences:        slices.SortedFunc(maps.Values(s.fences), func(left, right protocol.GroupConfig) int { return cmp.Compare(left.Group, right.Group) }),
 		HasLostClaims: s.hasLostClaims,
 	}, finishSave)
 }
@@ -159,7 +159,7 @@ func (s *Service) handlePoll(request reactor.Request, query *protocol.PollGroups
 
 // checkGeneration returns an error with CodeSuperseded if the known route of a group is from a generation after expected.
 func (s *Service) checkGeneration(group protocol.GroupID, expected protocol.Generation) *protocol.Error {
-	if known := s.config.Table.Routes.GetRoute(group).Position.GetGeneration(); known > expected {
+	if known := s.config.Table.Routes.GetGroupConfig(group).Position.GetGeneration(); known > expected {
 		return protocol.NewError(protocol.CodeSuperseded, "another recovery has started generation %d of group %d, expected at most %d", known, group, expected)
 	}
 	return nil

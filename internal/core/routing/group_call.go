@@ -156,11 +156,11 @@ func (c *groupCall) requestRoute() {
 		return
 	}
 	table, group := c.router.table, c.request.Group
-	known := table.Routes.GetRoute(group)
+	known := table.Routes.GetGroupConfig(group)
 	c.isAwaitingRoute = true
 	c.router.viewer.requestRoute(group, func() {
 		c.isAwaitingRoute = false
-		if c.callback != nil && !slices.Equal(known.Members, table.Routes.GetRoute(group).Members) {
+		if c.callback != nil && !slices.Equal(known.Members, table.Routes.GetGroupConfig(group).Members) {
 			c.timer.Reset(0)
 		}
 	})
@@ -236,7 +236,7 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 		if !slices.Contains(c.denied, target) {
 			c.denied = append(c.denied, target)
 		}
-		voterCount := c.router.table.Routes.GetRoute(c.request.Group).CountVoters()
+		voterCount := c.router.table.Routes.GetGroupConfig(c.request.Group).CountVoters()
 		if voterCount == 0 && c.router.viewer != nil {
 			c.denied = nil // The target was a proxy.
 			c.failIfContactsDeny()

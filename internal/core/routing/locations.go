@@ -25,7 +25,7 @@ func (r *Router) NeedsComparison(group protocol.GroupID, location protocol.Locat
 
 // checkRoute is checkGeneration for an answer whose witnesses had reached position. It also returns an error if a later route is known.
 func (r *Router) checkRoute(group protocol.GroupID, position protocol.Position, generation protocol.Generation) error {
-	newest := r.table.Routes.GetRoute(group).Position
+	newest := r.table.Routes.GetGroupConfig(group).Position
 	if r.viewer != nil {
 		newest = r.viewer.getRoutePosition(group)
 	}
@@ -37,7 +37,7 @@ func (r *Router) checkRoute(group protocol.GroupID, position protocol.Position, 
 
 // checkGeneration returns an error if a later generation of the group is known.
 func (r *Router) checkGeneration(group protocol.GroupID, generation protocol.Generation) error {
-	newest := max(r.table.Routes.GetRoute(group).Position, r.GetApplied(group)).GetGeneration()
+	newest := max(r.table.Routes.GetGroupConfig(group).Position, r.GetApplied(group)).GetGeneration()
 	if r.viewer != nil {
 		newest = max(newest, r.viewer.generations[group])
 	}

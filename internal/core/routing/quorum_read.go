@@ -47,7 +47,7 @@ type quorumReadQueue struct {
 // CodeNotFound and CodeUnrecovered are confirmed likewise. Without a confirmation within timeout the error has CodeNoMajority.
 func (r *Router) ConfirmLocation(object protocol.ObjectID, timeout time.Duration, done func(protocol.Location, error)) {
 	group := object.GetGroup(r.table.GetArchive().GroupCount)
-	read := &quorumRead{router: r, group: group, object: object, routePosition: r.table.Routes.GetRoute(group).Position, deadline: r.reactor.GetNow() + timeout, done: done}
+	read := &quorumRead{router: r, group: group, object: object, routePosition: r.table.Routes.GetGroupConfig(group).Position, deadline: r.reactor.GetNow() + timeout, done: done}
 	read.fallbackTimer = r.reactor.RunAfter(min(r.reactor.ScaleTimeout(leaderFallbackDelay), timeout/2), read.askLeader)
 	queue := r.readQueues[group]
 	if queue == nil {
@@ -73,7 +73,7 @@ func (r *Router) ConfirmLocation(object protocol.ObjectID, timeout time.Duration
 // isLeaderQuicker reports whether a quorum read would wait for a handshake, whereas a request for the leader would not.
 func (r *Router) isLeaderQuicker(group protocol.GroupID) bool {
 	isConnected := func(member protocol.Member) bool { return !member.IsLearner && r.hasWorkingConnection(member.Peer) }
-	return slices.ContainsFunc(r.table.Routes.GetRoute(group).Members, isConnected) && !r.isMajorityConnected(group)
+	return slices.ContainsFunc(r.table.Routes.GetGroupConfig(group).Members, isConnected) && !r.isMajorityConnected(group)
 }
 
 func (r *Router) enqueueRead(queue *quorumReadQueue, read *quorumRead) {
@@ -103,7 +103,7 @@ func (q *quorumRead) finishRead(location protocol.Location, err error) {
 		if location.IsIsolated {
 			location.RoutePosition = q.routePosition
 		} else { // The confirmation has told it of each route that was committed before.
-			location.RoutePosition = q.router.table.Routes.GetRoute(q.group).Position
+			location.RoutePosition = q.router.table.Routes.GetGroupConfig(q.group).Position
 		}
 		done(location, err)
 	}
@@ -177,7 +177,7 @@ func (d *readRound) askRemainingVoters() {
 
 func (d *readRound) askVoter(peer protocol.PeerID) {
 	d.asked, d.pendingCount = append(d.asked, peer), d.pendingCount+1
-	knownRoute := d.router.table.Routes.GetRoute(d.group).Position
+	knownRoute := d.router.table.Routes.GetGroupConfig(d.group).Position
 	d.router.readReplica(d.group, peer, d.objects, d.startedAt, func(report *protocol.ReplicaReport, isIsolated bool, err error) {
 		d.pendingCount--
 		if d.reads == nil {
@@ -191,7 +191,7 @@ func (d *readRound) askVoter(peer protocol.PeerID) {
 		}
 		if d.hasMajority(func(*protocol.ReplicaReport) bool { return true }) {
 			d.finishRound()
-		} else if err != nil || d.pendingCount == 0 || d.router.table.Routes.GetRoute(d.group).Position != knownRoute {
+		} else if err != nil || d.pendingCount == 0 || d.router.table.Routes.GetGroupConfig(d.group).Position != knownRoute {
 			d.askRemainingVoters()
 		}
 	})
@@ -222,7 +222,7 @@ func (d *readRound) finishRound() {
 		index := slices.Index(d.objects, read.object)
 		// Witnesses that were restored together know nothing of a later route, and report no conflict.
 		if d.hasMajority(func(report *protocol.ReplicaReport) bool {
-			return report.Objects[index].LastConflict <= d.newest.Applied && d.router.table.Routes.GetRoute(d.group).Position <= d.newest.Applied
+			return report.Objects[index].LastConflict <= d.newest.Applied && d.router.table.Routes.GetGroupConfig(d.group).Position <= d.newest.Applied
 		}) {
 			read.finishRead(d.getAnswer(index))
 		} else if read.fallbackTimer.IsRunning() {

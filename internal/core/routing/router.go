@@ -56,7 +56,7 @@ func (r *Router) GetLeader(group protocol.GroupID) protocol.PeerID { return r.gr
 // SuggestLeader makes the next request to a group go to leader first, if that peer is a witness of the group.
 func (r *Router) SuggestLeader(group protocol.GroupID, leader protocol.PeerID) {
 	r.groups[group] = groupHint{leader: leader, applied: r.groups[group].applied}
-	if r.table.Routes.GetRoute(group).HasPeer(leader) {
+	if r.table.Routes.GetGroupConfig(group).HasPeer(leader) {
 		r.reactor.ClearSuspicion(leader)
 	}
 }
@@ -119,7 +119,7 @@ func isAnsweredLocally(request *protocol.GroupRequest) bool {
 
 // callWitness sends one request. A client gets the response only once a comparison of views can show its generation.
 func (r *Router) callWitness(target protocol.PeerID, request protocol.GroupRequest, requestedAt reactor.Instant, done func(*protocol.GroupResponse, error)) {
-	request.KnownRoute = r.table.Routes.GetRoute(request.Group).Position
+	request.KnownRoute = r.table.Routes.GetGroupConfig(request.Group).Position
 	// A sweep would add every group to each GetView. Only an isolated answer to it is compared with those routes, and that one waits for them.
 	if _, isSweep := request.Body.Message.(*protocol.GetGroupStatus); r.viewer != nil && (!isSweep || !r.viewer.IsAdministrator) {
 		r.viewer.recordUse(request.Group)
@@ -161,7 +161,7 @@ func (r *Router) listTargets(group protocol.GroupID) (targets []protocol.Member)
 		}
 		return targets
 	}
-	if route := r.table.Routes.GetRoute(group); r.viewer == nil || route.Position.GetGeneration() >= r.viewer.generations[group] {
+	if route := r.table.Routes.GetGroupConfig(group); r.viewer == nil || route.Position.GetGeneration() >= r.viewer.generations[group] {
 		return route.Members
 	}
 	return nil
@@ -172,7 +172,7 @@ func (r *Router) recordResponse(request *protocol.GroupRequest, response *protoc
 	group := request.Group
 	r.mergeContacts(response.Contacts)
 	if response.Route.Group == group {
-		r.table.Routes.MergeRoute(response.Route)
+		r.table.Routes.MergeGroupConfig(response.Route)
 	}
 	hint := r.groups[group]
 	if !isAnsweredLocally(request) || hint.leader == 0 || response.Leader != 0 && response.Applied >= hint.applied {

@@ -263,7 +263,7 @@ func (v *viewer) refreshRoutes() {
 	}
 	for _, group := range slices.Sorted(maps.Keys(v.usedGroups)) {
 		isAwaited := func(waiter routeWaiter) bool { return waiter.group == group }
-		if known := v.table.Routes.GetRoute(group).Position; known != 0 && known < v.getRoutePosition(group) && !slices.ContainsFunc(v.routeWaiters, isAwaited) {
+		if known := v.table.Routes.GetGroupConfig(group).Position; known != 0 && known < v.getRoutePosition(group) && !slices.ContainsFunc(v.routeWaiters, isAwaited) {
 			v.routeWaiters = append(v.routeWaiters, routeWaiter{group, func() {}})
 		}
 	}
@@ -284,13 +284,13 @@ func (v *viewer) recordUse(group protocol.GroupID) *usedGroup {
 
 // getRoutePosition returns the highest position of a route of group in the table or in any view.
 func (v *viewer) getRoutePosition(group protocol.GroupID) protocol.Position {
-	return max(v.table.Routes.GetRoute(group).Position, v.recordUse(group).routePosition)
+	return max(v.table.Routes.GetGroupConfig(group).Position, v.recordUse(group).routePosition)
 }
 
 // lacksNewestRoute reports whether a view has shown a later route of group than the table has.
 func (v *viewer) lacksNewestRoute(group protocol.GroupID) bool {
 	used := v.usedGroups[group]
-	return used != nil && used.routePosition > v.table.Routes.GetRoute(group).Position
+	return used != nil && used.routePosition > v.table.Routes.GetGroupConfig(group).Position
 }
 
 // requestRoute runs done after an attempt to obtain the newest route of a group, and the addresses of its members.
@@ -365,7 +365,7 @@ func (v *viewer) mergeView(view peerView) {
 	v.table.Peers.MergePeer(protocol.PeerRecord{ID: view.contact.ID, Address: view.contact.Address})
 	v.table.Peers.MergeContacts(view.Witnesses)
 	for _, route := range view.Routes {
-		v.table.Routes.MergeRoute(route)
+		v.table.Routes.MergeGroupConfig(route)
 	}
 	v.table.Orders.SetSettings(directory.Settings{Epoch: view.Epoch, RotationPaused: view.RotationPaused})
 }

@@ -129,7 +129,7 @@ func TestResponseFromARouteThatAViewShowsAsOutdatedIsRefused(t *testing.T) {
 	f.viewer.recordUse(0)
 	f.viewer.mergeView(peerView{Contact{ID: 7}, &protocol.View{NewerRoutes: []protocol.GroupPosition{{Position: 20}}}})
 	for _, position := range []protocol.Position{1, 20} {
-		response := &protocol.GroupResponse{Route: protocol.Route{Position: position, Members: []protocol.Member{{Peer: 1, Replica: 1}}}, Applied: 30}
+		response := &protocol.GroupResponse{Route: protocol.GroupConfig{Position: position, Members: []protocol.Member{{Peer: 1, Replica: 1}}}, Applied: 30}
 		if err := f.exchangeRequest(1, response); (err == nil) != (position == 20) {
 			t.Errorf("the route at %d has the error %v, expected only that at 20 to be accepted", position, err)
 		}
@@ -152,7 +152,7 @@ func TestLocationFromAnOlderRouteThanTheClientsIsRefused(t *testing.T) {
 	f := newClientFixture()
 	f.viewer.startedAt.Monotonic = f.now
 	f.viewer.finishComparison(nil)
-	f.table.Routes.MergeRoute(protocol.Route{Position: 20, Members: []protocol.Member{{Peer: 7, Replica: 1}}})
+	f.table.Routes.MergeGroupConfig(protocol.GroupConfig{Position: 20, Members: []protocol.Member{{Peer: 7, Replica: 1}}})
 	for position, expected := range map[protocol.Position]protocol.Code{1: protocol.CodeNotWitness, 20: protocol.CodeOK} {
 		if err := f.AcceptLocation(0, protocol.Location{RoutePosition: position}, f.now); protocol.GetCode(err) != expected {
 			t.Errorf("the route at %d has the error %v, expected code %s", position, err, expected)

@@ -170,7 +170,7 @@ func (r *Router) hasWorkingConnection(peer protocol.PeerID) bool {
 }
 
 func (r *Router) isMajorityConnected(group protocol.GroupID) bool {
-	route, connectedCount := r.table.Routes.GetRoute(group), 0
+	route, connectedCount := r.table.Routes.GetGroupConfig(group), 0
 	for _, member := range route.Members {
 		if !member.IsLearner && r.hasWorkingConnection(member.Peer) {
 			connectedCount++

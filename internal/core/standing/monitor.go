@@ -260,7 +260,7 @@ func (m *Monitor) askPeer(peer protocol.PeerID, done func(protocol.Message)) {
 func (m *Monitor) fetchNewerRoutes(peer protocol.PeerID, view *protocol.View, done func(protocol.Message)) {
 	request := &protocol.GetView{}
 	for _, known := range view.Generations {
-		if known.Generation > m.table.Routes.GetRoute(known.Group).Position.GetGeneration() && len(request.Groups) < protocol.MaxViewGroupCount {
+		if known.Generation > m.table.Routes.GetGroupConfig(known.Group).Position.GetGeneration() && len(request.Groups) < protocol.MaxViewGroupCount {
 			request.Groups = append(request.Groups, known.Group)
 		}
 	}
@@ -269,7 +269,7 @@ func (m *Monitor) fetchNewerRoutes(peer protocol.PeerID, view *protocol.View, do
 		return
 	}
 	reactor.CallInBackground(m.reactor, peer, request, callTimeout, func(next *protocol.View, err error) {
-		if err == nil && len(slices.DeleteFunc(next.Routes, func(route protocol.Route) bool { return !m.table.Routes.MergeRoute(route) })) > 0 {
+		if err == nil && len(slices.DeleteFunc(next.Routes, func(route protocol.GroupConfig) bool { return !m.table.Routes.MergeGroupConfig(route) })) > 0 {
 			m.fetchNewerRoutes(peer, next, done)
 		} else {
 			done(nil)

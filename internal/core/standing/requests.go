@@ -63,7 +63,7 @@ func (m *Monitor) interceptGroupRequest(request reactor.Request, message *protoc
 		m.proxyRevokedRequest(request, message)
 	case !m.isAdmitted:
 		request.Reply(protocol.NewError(protocol.CodeNotWitness, "peer %s is checking that it still belongs to the archive", m.reactor.Self))
-	case message.MayProxy && !m.table.Routes.GetRoute(message.Group).HasPeer(m.reactor.Self):
+	case message.MayProxy && !m.table.Routes.GetGroupConfig(message.Group).HasPeer(m.reactor.Self):
 		m.proxyLocate(request, message)
 	case !m.isConnected() || m.isUnverified():
 		next(request.MapReply(markIsolated), message)
@@ -114,16 +114,16 @@ func (m *Monitor) proxyLocate(request reactor.Request, message *protocol.GroupRe
 		request.Reply(protocol.NewError(protocol.CodeDenied, "only a witness accepts %s", protocol.GetMessageName(message.Body.Message)))
 		return
 	}
-	if route := m.table.Routes.GetRoute(message.Group); m.isMajorityAbsent(route) {
+	if route := m.table.Routes.GetGroupConfig(message.Group); m.isMajorityAbsent(route) {
 		request.Reply(&protocol.GroupResponse{Applied: route.Position, Route: route, Body: protocol.Operation{Message: &protocol.Location{LacksLeader: true}}})
 		return
 	}
 	m.proxyRequest(request, protocol.Caller{}, message, func(response *protocol.GroupResponse) {
-		response.Leader, response.Route = m.router.GetLeader(message.Group), m.table.Routes.GetRoute(message.Group)
+		response.Leader, response.Route = m.router.GetLeader(message.Group), m.table.Routes.GetGroupConfig(message.Group)
 	})
 }
 
-func (m *Monitor) isMajorityAbsent(route protocol.Route) bool {
+func (m *Monitor) isMajorityAbsent(route protocol.GroupConfig) bool {
 	absentCount := 0
 	for _, member := range route.Members {
 		if !member.IsLearner && (m.table.Peers.IsAbsent(member.Peer) || m.table.Peers.IsRetired(member.Peer)) {

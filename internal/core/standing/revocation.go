@@ -82,7 +82,7 @@ func (m *Monitor) mergeRevocation(peer protocol.PeerID, revocation *protocol.Rev
 func (m *Monitor) getRevocation(caller protocol.Caller, query *protocol.GetView) protocol.Message {
 	order, isRevoked := m.table.Orders.GetRevocation(caller.ID)
 	if caller.Role != protocol.RolePeer || !isRevoked {
-		return protocol.NewStandingDenial(caller)
+		return protocol.NewCredentialDenial(caller)
 	}
 	revocation := &protocol.Revocation{Orders: []protocol.SignedOrder{order}, IsProxy: !m.isRevoked()}
 	if salvage := m.table.Orders.GetSalvage(caller.ID); salvage.Serial != 0 {
@@ -90,7 +90,7 @@ func (m *Monitor) getRevocation(caller protocol.Caller, query *protocol.GetView)
 	}
 	for _, known := range query.KnownRoutes {
 		// An older route may precede the caller's recruitment.
-		if route := m.table.Routes.GetRoute(known.Group); route.Position >= known.Position && !route.HasPeer(caller.ID) {
+		if route := m.table.Routes.GetGroupConfig(known.Group); route.Position >= known.Position && !route.HasPeer(caller.ID) {
 			revocation.FormerGroups = append(revocation.FormerGroups, known.Group)
 		}
 	}

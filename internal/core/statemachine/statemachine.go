@@ -15,8 +15,8 @@ import (
 type StateMachine interface {
 	// GetApplied returns the position of the last applied entry.
 	GetApplied() protocol.Position
-	// GetRoute returns the last applied configuration.
-	GetRoute() protocol.Route
+	// GetGroupConfig returns the last applied configuration.
+	GetGroupConfig() protocol.GroupConfig
 	// GetFormat returns the version that a release needs to read the state and apply its entries.
 	GetFormat() protocol.FormatVersion
 	// GetLastOutcome returns the position of the last entry whose commit a replica must still know after a restart, or zero.

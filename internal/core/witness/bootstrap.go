@@ -15,12 +15,12 @@ import (
 
 // PlanBootstrapRoutes assigns replicas evenly to peers, in distinct failure domains where that keeps them even.
 // It requires at least witnessCount peers.
-func PlanBootstrapRoutes(peers []protocol.PeerRecord, groupCount, witnessCount int, random *rand.Rand) []protocol.Route {
+func PlanBootstrapRoutes(peers []protocol.PeerRecord, groupCount, witnessCount int, random *rand.Rand) []protocol.GroupConfig {
 	// Replicas are assigned from a shuffled queue, so replica counts differ by at most one.
 	var queue []protocol.PeerRecord
-	routes := make([]protocol.Route, groupCount)
+	routes := make([]protocol.GroupConfig, groupCount)
 	for group := range routes {
-		route := protocol.Route{Group: protocol.GroupID(group), Position: protocol.NewPosition(0, multiraft.BootstrapIndex)}
+		route := protocol.GroupConfig{Group: protocol.GroupID(group), Position: protocol.NewPosition(0, multiraft.BootstrapIndex)}
 		var domains []string
 		for range witnessCount {
 			if len(queue) == 0 {
@@ -43,7 +43,7 @@ func PlanBootstrapRoutes(peers []protocol.PeerRecord, groupCount, witnessCount i
 }
 
 // EncodeBootstrapRecords returns the first witness log of a bootstrap peer. All of them must pass the same format.
-func EncodeBootstrapRecords(self protocol.PeerID, routes []protocol.Route, format protocol.FormatVersion) [][]byte {
+func EncodeBootstrapRecords(self protocol.PeerID, routes []protocol.GroupConfig, format protocol.FormatVersion) [][]byte {
 	var records [][]byte
 	for _, route := range routes {
 		if member, isMember := route.FindPeer(self); isMember {
@@ -58,14 +58,14 @@ func EncodeBootstrapRecords(self protocol.PeerID, routes []protocol.Route, forma
 // BootstrapGeneration starts the generation of a granted claim, with this peer as its only witness. It replies with the Route, or an Error.
 func (s *Service) BootstrapGeneration(claim protocol.GenerationClaim, request *protocol.RecoverGroup, reply func(protocol.Message)) {
 	// The directory has the route of a new replica only once that is durable.
-	if survivor := s.GetLedger(claim.Group); survivor != nil && survivor.GetRoute().Position.GetGeneration() > claim.Replaced {
+	if survivor := s.GetLedger(claim.Group); survivor != nil && survivor.GetGroupConfig().Position.GetGeneration() > claim.Replaced {
 		reply(protocol.NewError(protocol.CodeSuperseded, "another recovery has started generation %d of group %d", claim.Generation, claim.Group))
 		return
 	}
 	s.reactor.Logger.Warn("starting a new generation", "group", claim.Group, "generation", claim.Generation)
 	source := s.host.GetReplica(claim.Group)
-	s.host.BootstrapGeneration(request.Group, request.Generation, func(route protocol.Route) statemachine.StateMachine {
-		rebuilt, unconfirmed := ledger.New(protocol.Route{Group: route.Group}), ledger.UnconfirmedLog{}
+	s.host.BootstrapGeneration(request.Group, request.Generation, func(route protocol.GroupConfig) statemachine.StateMachine {
+		rebuilt, unconfirmed := ledger.New(protocol.GroupConfig{Group: route.Group}), ledger.UnconfirmedLog{}
 		if source != nil {
 			rebuilt, unconfirmed = getLedger(source), applyProvenEntries(source)
 		}
@@ -77,7 +77,7 @@ func (s *Service) BootstrapGeneration(claim protocol.GenerationClaim, request *p
 		rebuilt.RaiseFormat(max(request.Format, min(s.table.Orders.GetTargetFormat(), s.table.Peers.GetSupportedFormat(s.reactor.Self))))
 		rebuilt.GetRecovery().AwaitWitnesses(request.AwaitedWitnesses)
 		return rebuilt
-	}, func(route protocol.Route) { reply(&route) })
+	}, func(route protocol.GroupConfig) { reply(&route) })
 }
 
 // CreateMergePages returns what a superseded replica contributes to the next generation.

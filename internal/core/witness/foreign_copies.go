@@ -39,7 +39,7 @@ func indexOrigins(request *protocol.CheckCopies) originsByTransfer {
 }
 
 // findDivergentCopies compares each copy's origin with the ledger. For an unrecognized copy it also reads the entry at its transfer's position,
-// because a label of an earlier release has no origin, and a leader that resumes from a snapshot of its memory keeps its protocol.HistoryID.
+// because a label of an earlier release has no origin, and a leader that resumes from a snapshot of its memory keeps its protocol.TimelineID.
 func (c *copyChecker) findDivergentCopies(check waitingCheck, copies []protocol.CopyRef, statuses []protocol.CopyStatus, origins originsByTransfer) (evidence rollbackEvidence) {
 	state, groupCount := c.leader.GetLedger(), c.table.GetArchive().GroupCount
 	var divergent []int
@@ -51,7 +51,7 @@ func (c *copyChecker) findDivergentCopies(check waitingCheck, copies []protocol.
 		case state.GetTimeline().LacksCommand(origin.Command):
 			evidence.provesRollback = true
 			// If the ledger has prepared and committed the copy, the lost command follows that commit, and this history decides about the copy.
-			isPrepared := origin.TransferHistory != 0 && origin.TransferHistory == state.GetTimeline().GetHistoryID(protocol.Position(ref.Transfer))
+			isPrepared := origin.TransferHistory != 0 && origin.TransferHistory == state.GetTimeline().GetTimelineID(protocol.Position(ref.Transfer))
 			if !isPrepared || !state.HasCommittedCopy(check.holder, ref) {
 				divergent = append(divergent, index)
 			}

@@ -55,7 +55,7 @@ func (l *Leader) ProposeCommand(caller protocol.Caller, command protocol.Command
 	}
 	key := proposalKey{caller, sha256.Sum256(protocol.Encode(&protocol.Operation{Message: command}))}
 	deletion, _ := command.(*protocol.Delete)
-	switch pending, group := l.proposals[key], l.GetRoute().Group; {
+	switch pending, group := l.proposals[key], l.GetGroupConfig().Group; {
 	case pending != nil && len(pending.replies) < limit:
 		pending.replies = append(pending.replies, reply)
 	case pending != nil || l.countCompetingProposals(command) >= limit:

@@ -52,7 +52,7 @@ func (r *repairer) transferToFastVoter() bool {
 // transferToLongestLog chooses the voter that can take over soonest among those that isAllowed accepts.
 func (r *repairer) transferToLongestLog(isAllowed func(protocol.Member) bool) bool {
 	var successor protocol.Member
-	for _, member := range r.leader.GetRoute().Members {
+	for _, member := range r.leader.GetGroupConfig().Members {
 		if isAllowed(member) && (successor.Replica == 0 || r.leader.GetMatchIndex(member) > r.leader.GetMatchIndex(successor)) {
 			successor = member
 		}
@@ -84,7 +84,7 @@ func (r *repairer) isRecruitmentBlocked(voters voterSet) bool {
 
 // rotateLeadership reports whether it asked the next healthy voter of the route to take over. That order gives each a turn.
 func (r *repairer) rotateLeadership() bool {
-	members := r.leader.GetRoute().Members
+	members := r.leader.GetGroupConfig().Members
 	next := 1 + slices.IndexFunc(members, func(member protocol.Member) bool { return member.Replica == r.leader.GetReplicaID() })
 	return slices.ContainsFunc(slices.Concat(members[next:], members[:next]), r.transferLeadershipTo)
 }
@@ -100,7 +100,7 @@ func (r *repairer) seekFasterLeader() {
 	r.nextUplinkPollTime = now + uplinkPollPeriod
 	var fastest protocol.Member
 	pendingCount, highestUplink := 0, minUplinkRatio*ownUplink-1
-	for _, member := range r.leader.GetRoute().Members {
+	for _, member := range r.leader.GetGroupConfig().Members {
 		if !r.canLead(member) {
 			continue
 		}

@@ -52,7 +52,7 @@ type leadership struct {
 
 func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserver {
 	leader := &Leader{Leader: term, reactor: s.reactor, proposals: map[proposalKey]*proposal{}}
-	shared := leaderContext{reactor: s.reactor, table: s.table, leader: leader, group: leader.GetRoute().Group}
+	shared := leaderContext{reactor: s.reactor, table: s.table, leader: leader, group: leader.GetGroupConfig().Group}
 	l := &leadership{
 		leaderContext: shared,
 		unregister:    func() { delete(s.leaderships, shared.group) },
@@ -103,7 +103,7 @@ func (l *leadership) HandleStepDown(err *protocol.Error) {
 func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Message, timeout time.Duration, reply replyFunc) {
 	// A survivor takes no new replica before its merge, and a small archive may have no other candidate.
 	_, isMerge := body.(*protocol.MergeSurvivor)
-	if voterCount := l.leader.GetRoute().CountVoters(); voterCount < protocol.MinVoterCount && (!isMerge || l.repairer.recruiting.failureCount == 0) {
+	if voterCount := l.leader.GetGroupConfig().CountVoters(); voterCount < protocol.MinVoterCount && (!isMerge || l.repairer.recruiting.failureCount == 0) {
 		reply(protocol.NewError(protocol.CodeNoMajority, "group %d has %d voters, expected at least %d", l.group, voterCount, protocol.MinVoterCount))
 		return
 	}

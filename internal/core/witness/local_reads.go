@@ -36,8 +36,8 @@ func (s *Service) reportObjects(replica *multiraft.Replica, objects []protocol.O
 	}
 	state := getLedger(replica)
 	report := &protocol.ReplicaReport{Replica: replica.GetID(), Applied: state.GetApplied(), Objects: make([]protocol.ObjectReport, len(objects))}
-	report.Voters = make([]protocol.ReplicaID, 0, len(state.GetRoute().Members))
-	for _, member := range state.GetRoute().Members {
+	report.Voters = make([]protocol.ReplicaID, 0, len(state.GetGroupConfig().Members))
+	for _, member := range state.GetGroupConfig().Members {
 		if !member.IsLearner {
 			report.Voters = append(report.Voters, member.Replica)
 		}
@@ -45,10 +45,10 @@ func (s *Service) reportObjects(replica *multiraft.Replica, objects []protocol.O
 	for index, id := range objects {
 		conflict, isKnown := replica.FindLastConflict(id)
 		if !isKnown {
-			return protocol.NewError(protocol.CodeNotWitness, "witness %s is catching up with group %d", s.reactor.Self, state.GetRoute().Group)
+			return protocol.NewError(protocol.CodeNotWitness, "witness %s is catching up with group %d", s.reactor.Self, state.GetGroupConfig().Group)
 		}
 		// A restored log lacks the change of a known route. The caller may not know that route.
-		if known := s.table.Routes.GetRoute(state.GetRoute().Group).Position; known > report.Applied {
+		if known := s.table.Routes.GetGroupConfig(state.GetGroupConfig().Group).Position; known > report.Applied {
 			conflict = max(conflict, known)
 		}
 		location, refusal := locateObject(state, id)

@@ -29,7 +29,7 @@ func (p *placer) getHints() *protocol.PlacementHints {
 		FairLoad: fairLoad, FairByteCount: int64(archiveObjectCount) * stored.GetMeanObjectSize() / int64(max(1, eligibleCount)),
 		EligibleCount: eligibleCount, BatchLimit: max(1, min(fairLoad/minBatchesPerPeer, sizeLimit, protocol.MaxBatchCount)),
 	}
-	isWitness := p.leader.GetRoute().HasPeer(p.collector.peer)
+	isWitness := p.leader.GetGroupConfig().HasPeer(p.collector.peer)
 	if p.reactor.GetNow() < p.collector.expiresAt && p.collector.count < hints.BatchLimit && table.Peers.IsEligible(p.collector.peer) && !isWitness {
 		hints.Collector, hints.CollectorRoom = p.collector.peer, hints.BatchLimit-p.collector.count
 	}

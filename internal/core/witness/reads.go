@@ -80,7 +80,7 @@ func (r *reader) getGroupStatus(caller protocol.Caller, query *protocol.GetGroup
 			status.Holders[index].Domain = record.Domain
 		}
 	}
-	for _, member := range r.leader.GetRoute().Members {
+	for _, member := range r.leader.GetGroupConfig().Members {
 		if !member.IsLearner && r.leader.IsResponsive(member) {
 			status.ReachableVoterCount++
 		}

@@ -28,7 +28,7 @@ type receiverProbe struct {
 
 // releaseReceiver reports whether it removed a healthy follower, because an evacuating holder reaches no other eligible peer.
 func (r *repairer) releaseReceiver() bool {
-	members := r.leader.GetRoute().Members
+	members := r.leader.GetGroupConfig().Members
 	isUnhealthy := func(member protocol.Member) bool {
 		return !r.table.Peers.IsEligible(member.Peer) || !r.leader.IsResponsive(member)
 	}
@@ -40,7 +40,7 @@ func (r *repairer) releaseReceiver() bool {
 		return false
 	}
 	index := slices.IndexFunc(members, func(member protocol.Member) bool { return member.Peer == r.receiverProbe.receiver })
-	if index < 0 || r.receiverProbe.routePosition != r.leader.GetRoute().Position {
+	if index < 0 || r.receiverProbe.routePosition != r.leader.GetGroupConfig().Position {
 		return false
 	}
 	r.removeVoter(members[index])
@@ -58,7 +58,7 @@ func (r *repairer) startReceiverProbe() {
 	if len(holders) == 0 {
 		return
 	}
-	route := r.leader.GetRoute()
+	route := r.leader.GetGroupConfig()
 	candidates := r.drawNonWitnesses(minNonWitnessCount, r.table.Peers.IsEligible)
 	for _, member := range route.Members {
 		if r.canLead(member) {

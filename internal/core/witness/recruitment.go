@@ -74,7 +74,7 @@ func (r *repairer) getCandidateFacts(peer protocol.PeerID, replaced protocol.Mem
 }
 
 func (r *repairer) countDomainMembers(domain string, excluded protocol.Member) (count int) {
-	for _, member := range r.leader.GetRoute().Members {
+	for _, member := range r.leader.GetGroupConfig().Members {
 		if record, _ := r.table.Peers.GetPeer(member.Peer); member != excluded && record.Domain == domain {
 			count++
 		}
@@ -85,7 +85,7 @@ func (r *repairer) countDomainMembers(domain string, excluded protocol.Member) (
 // chooseCandidates returns the dialable non-witnesses to probe, the best first. Those that the limits of plan exclude still count as holders.
 func (r *repairer) chooseCandidates(plan recruitment) []protocol.PeerID {
 	isDialable := func(id protocol.PeerID) bool { return !r.table.Peers.IsOutboundOnly(id) }
-	return placement.ChoosePeers(r.reactor, r.table, r.leader.GetRoute(), probedCandidateCount, isDialable, func(record protocol.PeerRecord) int {
+	return placement.ChoosePeers(r.reactor, r.table, r.leader.GetGroupConfig(), probedCandidateCount, isDialable, func(record protocol.PeerRecord) int {
 		penalty, _ := rankCandidate(r.getCandidateFacts(record.ID, plan.replaced), plan.limits)
 		return penalty
 	})
@@ -94,7 +94,7 @@ func (r *repairer) chooseCandidates(plan recruitment) []protocol.PeerID {
 // drawNonWitnesses returns up to count random eligible peers outside the group that isAllowed accepts.
 func (r *repairer) drawNonWitnesses(count int, isAllowed func(protocol.PeerID) bool) []protocol.PeerID {
 	isIncluded := func(id protocol.PeerID) bool { return r.table.Peers.IsEligible(id) && isAllowed(id) }
-	return placement.ChoosePeers(r.reactor, r.table, r.leader.GetRoute(), count, isIncluded, func(protocol.PeerRecord) int { return 0 })
+	return placement.ChoosePeers(r.reactor, r.table, r.leader.GetGroupConfig(), count, isIncluded, func(protocol.PeerRecord) int { return 0 })
 }
 
 // recruitWitness probes some candidates, and adds the best of the first plan.requiredCount that answer as a learner.
@@ -113,7 +113,7 @@ func (r *repairer) recruitWitness(plan recruitment) {
 	r.recruiting.isRunning = true
 	var best protocol.PeerID
 	bestPenalty, answerCount, pendingCount, isDecided := 0, 0, len(candidates), false
-	probe := &protocol.ProbeMembership{Group: r.group, RoutePosition: r.leader.GetRoute().Position}
+	probe := &protocol.ProbeMembership{Group: r.group, RoutePosition: r.leader.GetGroupConfig().Position}
 	for _, candidate := range candidates {
 		reactor.Call(r.reactor, candidate, probe, r.reactor.ScaleTimeout(recruitmentTimeout), func(answer *protocol.ReplicaCount, err error) {
 			if isDecided || !r.leader.IsCurrent() {
@@ -159,12 +159,12 @@ func (r *repairer) markStalled(peer protocol.PeerID) {
 
 func (r *repairer) addLearner(peer protocol.PeerID, plan recruitment) {
 	// The candidate checks the limit again, because other leaders may have probed it at the same time.
-	request := &protocol.CreateReplica{Group: r.group, RoutePosition: r.leader.GetRoute().Position, MaxReplicaCount: plan.limits.replicaLimit}
+	request := &protocol.CreateReplica{Group: r.group, RoutePosition: r.leader.GetGroupConfig().Position, MaxReplicaCount: plan.limits.replicaLimit}
 	reactor.Call(r.reactor, peer, request, r.reactor.ScaleTimeout(recruitmentTimeout), func(created *protocol.Member, err error) {
 		if !r.leader.IsCurrent() {
 			return
 		}
-		if err != nil || r.leader.GetRoute().HasPeer(peer) || created.Replica == 0 {
+		if err != nil || r.leader.GetGroupConfig().HasPeer(peer) || created.Replica == 0 {
 			r.markStalled(peer)
 			r.failRecruitment()
 			return

@@ -65,7 +65,7 @@ func (r *repairer) repairGroup() {
 	if !r.leader.IsCurrent() || r.recruiting.isRunning || r.reactor.GetNow() < r.nextStepTime || r.yieldLeadership() {
 		return
 	}
-	members, voters, targetCount := r.leader.GetRoute().Members, r.listVoters(), r.table.GetArchive().WitnessCount
+	members, voters, targetCount := r.leader.GetGroupConfig().Members, r.listVoters(), r.table.GetArchive().WitnessCount
 	learnerIndex := slices.IndexFunc(members, func(member protocol.Member) bool { return member.IsLearner })
 	removed, isRemovalDue := chooseRemovedVoter(removalFacts{
 		voters: voters, targetCount: targetCount, hasLearner: learnerIndex >= 0,
@@ -94,7 +94,7 @@ func (r *repairer) repairGroup() {
 }
 
 func (r *repairer) listVoters() (voters voterSet) {
-	for _, member := range r.leader.GetRoute().Members {
+	for _, member := range r.leader.GetGroupConfig().Members {
 		if !member.IsLearner {
 			reason := r.getRemovalReason(member)
 			voters = append(voters, voterFacts{

@@ -10,7 +10,7 @@ import (
 // checkReplicaEligibility returns the reason why this peer cannot take a replica in a group from caller, or nil.
 // routePosition identifies the caller's configuration, which gossip may not yet have delivered.
 func (s *Service) checkReplicaEligibility(caller protocol.PeerID, group protocol.GroupID, routePosition protocol.Position) *protocol.Error {
-	known := s.table.Routes.GetRoute(group)
+	known := s.table.Routes.GetGroupConfig(group)
 	isWitness := known.HasPeer(caller)
 	switch {
 	case int(group) >= s.table.GetArchive().GroupCount:

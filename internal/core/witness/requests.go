@@ -14,7 +14,7 @@ type replyFunc func(protocol.Message)
 func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.GroupRequest) {
 	replica := s.host.GetReplica(message.Group)
 	reply := func(body protocol.Message) {
-		response := &protocol.GroupResponse{Route: s.table.Routes.GetRoute(message.Group), Body: protocol.Operation{Message: body}}
+		response := &protocol.GroupResponse{Route: s.table.Routes.GetGroupConfig(message.Group), Body: protocol.Operation{Message: body}}
 		if replica != nil {
 			response.Leader, response.Applied = replica.GetLeaderPeer(), getLedger(replica).GetApplied()
 		}
@@ -28,7 +28,7 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 	if isForwarded {
 		isForRevokedPeer := s.table.Orders.MayProxyRevoked(caller.ID, message.Origin, message.Body.Message)
 		// The proxy of a revoked peer is no member, so a follower forwards its request once more.
-		isForwarded = getLedger(replica).GetRoute().HasPeer(caller.ID)
+		isForwarded = getLedger(replica).GetGroupConfig().HasPeer(caller.ID)
 		if !isForwarded && !isForRevokedPeer || caller.Role != protocol.RolePeer {
 			reply(protocol.NewError(protocol.CodeNotWitness, "%s may not forward requests of group %d", caller.ID, message.Group))
 			return

@@ -140,7 +140,7 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 	}
 	hints, isLarge := p.getHints(), search.Offer.ByteCount >= largeStoreSize
 	search.Pool = placement.Pool{
-		Reactor: p.reactor, Table: p.table, Route: p.leader.GetRoute(),
+		Reactor: p.reactor, Table: p.table, Route: p.leader.GetGroupConfig(),
 		Describe: func(record protocol.PeerRecord) (placement.Candidate, bool) {
 			isHolder := slices.Contains(holders, record.ID)
 			return placement.Candidate{
@@ -166,7 +166,7 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 // checkTransfer refuses a stream that the group has not prepared, or whose transfer has ended.
 func (l *leadership) checkTransfer(receiver protocol.PeerID, query *protocol.CheckTransfer, reply replyFunc) {
 	evaluate := func() protocol.Message {
-		checked := &protocol.CheckedTransfer{History: l.leader.GetLedger().GetTimeline().GetHistoryID(protocol.Position(query.Transfer))}
+		checked := &protocol.CheckedTransfer{History: l.leader.GetLedger().GetTimeline().GetTimelineID(protocol.Position(query.Transfer))}
 		return selectReply(checked, cmp.Or(l.supervisor.recordTransferReport(query.Transfer), l.leader.GetLedger().CheckStream(receiver, query)))
 	}
 	if protocol.Position(query.Transfer) > l.leader.GetLedger().GetApplied() {

@@ -75,7 +75,7 @@ func (s *supervisor) forwardWipeNotices() {
 	if len(holders) == 0 || now < s.nextForwardingTime {
 		return
 	}
-	followers := slices.DeleteFunc(slices.Clone(s.leader.GetRoute().Members), func(member protocol.Member) bool {
+	followers := slices.DeleteFunc(slices.Clone(s.leader.GetGroupConfig().Members), func(member protocol.Member) bool {
 		return member.IsLearner || member.Peer == s.reactor.Self || !s.leader.IsResponsive(member)
 	})
 	if len(followers) == 0 {

@@ -15,7 +15,7 @@ func (l *leadership) checkUnlabelledBytes(holder protocol.PeerID, request *proto
 			reply(&protocol.UnlabelledBytesStatus{MayHoldUnservedCopy: true})
 		case isRevoked:
 			// A recovery asks no revoked peer, so a rebuilt group may lack the record of its copy.
-			isRebuilt := l.leader.GetRoute().Position.GetGeneration() > 0
+			isRebuilt := l.leader.GetGroupConfig().Position.GetGeneration() > 0
 			reply(&protocol.UnlabelledBytesStatus{OmitsCaller: true, ListsNoCopy: !isRebuilt && !state.GetRecords().MayNeedSpare(l.table.Orders.IsRevoked)})
 		case request.RequestsNotification && state.MayRecordCopy(holder):
 			l.notifier.markRestarted(holder)

@@ -45,7 +45,7 @@ func (c leaderContext) checkReceiverFormat(sender protocol.PeerID, request *prot
 }
 
 func (f *formatRaiser) raiseFormat() {
-	state, route, target := f.leader.GetLedger(), f.leader.GetRoute(), f.table.Orders.GetTargetFormat()
+	state, route, target := f.leader.GetLedger(), f.leader.GetGroupConfig(), f.table.Orders.GetTargetFormat()
 	if f.reactor.GetNow() < f.nextAttemptTime {
 		return
 	}
@@ -62,7 +62,7 @@ func (f *formatRaiser) raiseFormat() {
 
 // pollMembers proposes target if every member of route answers that it supports it.
 // A directory record does not suffice, because it may precede a downgrade.
-func (f *formatRaiser) pollMembers(route protocol.Route, target protocol.FormatVersion) {
+func (f *formatRaiser) pollMembers(route protocol.GroupConfig, target protocol.FormatVersion) {
 	supportingCount := 0
 	for _, member := range route.Members {
 		reactor.Call(f.reactor, member.Peer, &protocol.PollReplica{Group: f.group}, f.reactor.ScaleTimeout(formatPollTimeout), func(state *protocol.ReplicaState, err error) {
@@ -70,7 +70,7 @@ func (f *formatRaiser) pollMembers(route protocol.Route, target protocol.FormatV
 				return
 			}
 			supportingCount++
-			if supportingCount == len(route.Members) && f.leader.GetRoute().Position == route.Position {
+			if supportingCount == len(route.Members) && f.leader.GetGroupConfig().Position == route.Position {
 				f.proposeOwnCommand(&protocol.RaiseFormat{Version: target})
 			}
 		})

@@ -127,7 +127,7 @@ func (h *Host) deliverEnvelopes(remote transport.Remote, envelopes []protocol.En
 		for _, envelope := range envelopes {
 			// A connection may have read the envelope before its revocation closed it.
 			if h.table.Orders.IsCallerRevoked(remote.Caller) {
-				remote.Standing = protocol.StandingRevoked
+				remote.Standing = protocol.CredentialRevoked
 			}
 			h.Reactor.Deliver(remote.Caller, envelope, sendReply)
 		}

@@ -91,8 +91,8 @@ func (a *testArchive) updateTables(update func(*directory.Table)) {
 }
 
 func (a *testArchive) assignGroup(peer protocol.PeerID) {
-	route := protocol.Route{Position: protocol.Position(peer), Members: []protocol.Member{{Peer: peer, Replica: 1}}}
-	a.updateTables(func(table *directory.Table) { table.Routes.MergeRoute(route) })
+	route := protocol.GroupConfig{Position: protocol.Position(peer), Members: []protocol.Member{{Peer: peer, Replica: 1}}}
+	a.updateTables(func(table *directory.Table) { table.Routes.MergeGroupConfig(route) })
 }
 
 func (a *testArchive) openSession(contacts ...protocol.PeerRecord) (*Session, error) {

@@ -204,7 +204,7 @@ func TestRevocationClosesAndDenies(t *testing.T) {
 	peer.CloseRevoked(peer.isRevoked)
 	testassert.RequireCode(t, receiveValue(t, client.disconnects), protocol.CodeUnreachable)
 	requireRevokedRemote(t, receiveValue(t, peer.disconnects))
-	client.expectStanding(t, 1, protocol.StandingRevoked)
+	client.expectStanding(t, 1, protocol.CredentialRevoked)
 	testassert.RequireCode(t, client.exchangeEcho(t, 1, 10), protocol.CodeDenied)
 	testassert.RequireCode(t, client.exchangeEcho(t, 1, 32<<20), protocol.CodeDenied)
 	requireRevokedRemote(t, peer.callEcho(2))

@@ -77,7 +77,7 @@ func (e *Endpoint) connectDirectly(ctx context.Context, target identity.Target) 
 	if err != nil {
 		return nil, err
 	}
-	return e.initiateHandshake(ctx, conn, target, getRoute(record))
+	return e.initiateHandshake(ctx, conn, target, getGroupConfig(record))
 }
 
 func (e *Endpoint) checkRevocation(remote protocol.Caller) error {

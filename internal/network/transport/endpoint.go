@@ -137,12 +137,12 @@ func New(config Config) *Endpoint {
 }
 
 // CloseRevoked closes every connection whose remote side satisfies isRevoked, which must not call the Endpoint.
-// A connection that began with protocol.StandingRevoked is instead closed once that revocation is void.
+// A connection that began with protocol.CredentialRevoked is instead closed once that revocation is void.
 func (e *Endpoint) CloseRevoked(isRevoked func(protocol.Caller) bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for c := range e.connections {
-		switch wasRevoked := c.remote.Standing == protocol.StandingRevoked; {
+		switch wasRevoked := c.remote.Standing == protocol.CredentialRevoked; {
 		case wasRevoked == isRevoked(c.remote.Caller):
 		case wasRevoked:
 			c.closeLocked(errClosed)

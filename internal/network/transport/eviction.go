@@ -86,7 +86,7 @@ func (e *Endpoint) sweepIdleConnections() {
 	defer e.mutex.Unlock()
 	now := time.Now()
 	for c := range e.connections {
-		if c.remote.Standing != protocol.StandingRevoked && c.hasRemoteExpired(now) != c.remote.IsRestricted() {
+		if c.remote.Standing != protocol.CredentialRevoked && c.hasRemoteExpired(now) != c.remote.IsRestricted() {
 			c.closeLocked(protocol.NewError(protocol.CodeUnreachable, "the certificate of %s has expired, or the clock was set back", c.remote.ID))
 		} else if c.evict != nil && now.Sub(c.lastUsed) >= c.getIdleTimeout() {
 			c.evict()

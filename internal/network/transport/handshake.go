@@ -71,12 +71,12 @@ func (c *connection) completeHandshake(ctx context.Context, slots slotSemaphore,
 	certificate := identity.DescribeRemote(c.tls)
 	c.remote, c.remoteExpiry = Remote{Caller: certificate.Subject, Address: getRemoteAddress(s)}, certificate.Expiry
 	if c.hasRemoteExpired(time.Now()) {
-		c.remote.Standing = protocol.StandingExpired
+		c.remote.Standing = protocol.CredentialExpired
 	}
 	if acceptsRevoked && e.config.IsRevoked(c.remote.Caller) {
-		c.remote.Standing = protocol.StandingRevoked
+		c.remote.Standing = protocol.CredentialRevoked
 	}
-	if err := e.registerConnection(c); err != nil || c.remote.Standing == protocol.StandingRevoked {
+	if err := e.registerConnection(c); err != nil || c.remote.Standing == protocol.CredentialRevoked {
 		return err
 	}
 	// CloseRevoked does not see a connection whose revocation precedes its registration.

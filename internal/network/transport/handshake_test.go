@@ -35,7 +35,7 @@ func (e *testEndpoint) recordHello(peer protocol.PeerID) []byte {
 	})
 }
 
-func (e *testEndpoint) expectStanding(t *testing.T, peer protocol.PeerID, expected protocol.Standing) {
+func (e *testEndpoint) expectStanding(t *testing.T, peer protocol.PeerID, expected protocol.CredentialStatus) {
 	t.Helper()
 	e.sendMessage(peer, 1, &protocol.GetCertificate{})
 	if actual := string(receiveValue(t, e.arrivals).Body.Message.(*protocol.PeerCertificate).Certificate); actual != expected.String() {
@@ -94,7 +94,7 @@ func TestExpiredPeerIsReachedOnlyByRestrictedCalls(t *testing.T) {
 	archive := newTestArchive(t)
 	peer := archive.startPeer(1, Options{})
 	expired := archive.createEndpointWithLifetime(2, protocol.RolePeer, Options{}, -time.Hour).startServing(echoStream)
-	expired.expectStanding(t, 1, protocol.StandingExpired)
+	expired.expectStanding(t, 1, protocol.CredentialExpired)
 	testassert.RequireErrorText(t, peer.callEcho(2), "expired at") // The inbound connection has not become a link.
 	peer.revokedIDs.Store(expired.id, true)
 	_, err := protocol.CastReply[*protocol.Done](peer.CallRestricted(t.Context(), 2, &protocol.Done{}))
@@ -104,7 +104,7 @@ func TestExpiredPeerIsReachedOnlyByRestrictedCalls(t *testing.T) {
 func TestExpiryClosesAnOpenConnection(t *testing.T) {
 	archive := newTestArchive(t)
 	peer, client := archive.startPeer(1, Options{}), archive.createClient(Options{})
-	client.expectStanding(t, 1, protocol.StandingValid)
+	client.expectStanding(t, 1, protocol.CredentialValid)
 	peer.mutex.Lock()
 	for c := range peer.connections {
 		c.remoteExpiry = c.remoteExpiry.Add(-time.Hour)

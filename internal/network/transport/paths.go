@@ -57,8 +57,8 @@ func (e *Endpoint) chooseIndirectPath(target identity.Target, record protocol.Pe
 // indirectRoute is the route of every connection to an outbound-only peer.
 const indirectRoute = "an outbound-only peer"
 
-// getRoute returns a name for the way to a peer, which changes when earlier connections and failures no longer count.
-func getRoute(record protocol.PeerRecord) string {
+// getGroupConfig returns a name for the way to a peer, which changes when earlier connections and failures no longer count.
+func getGroupConfig(record protocol.PeerRecord) string {
 	if record.Reachability.IsOutboundOnly {
 		return indirectRoute
 	}

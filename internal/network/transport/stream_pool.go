@@ -15,7 +15,7 @@ import (
 // If an idle connection proves stale, the Stream repeats its bytes once on a new
 // connection, so a handler may see a request twice.
 func (e *Endpoint) OpenStream(ctx context.Context, peer protocol.PeerID) (*Stream, error) {
-	c := e.takeIdleConnection(peer, getRoute(e.config.GetRecord(peer)))
+	c := e.takeIdleConnection(peer, getGroupConfig(e.config.GetRecord(peer)))
 	isReused := c != nil
 	if !isReused {
 		var err error

@@ -115,8 +115,8 @@ func readTable[Value any](a *Admin, read func(*directory.Table) Value) (value Va
 	return value
 }
 
-func (a *Admin) getRoute(group protocol.GroupID) protocol.Route {
-	return readTable(a, func(table *directory.Table) protocol.Route { return table.Routes.GetRoute(group) })
+func (a *Admin) getGroupConfig(group protocol.GroupID) protocol.GroupConfig {
+	return readTable(a, func(table *directory.Table) protocol.GroupConfig { return table.Routes.GetGroupConfig(group) })
 }
 
 // getPeerRecord returns zero for an unknown peer.

@@ -90,7 +90,9 @@ func (r *audit) findSuspects(
 	statuses := make([][]protocol.CopyStatus, len(groups))
 	err := concurrency.VisitItems(ctx, groups, copyCheckConcurrency, func(ctx context.Context, index int, group protocol.GroupID) (err error) {
 		query := &protocol.CheckCopies{Copies: copiesByGroup[group]}
-		if readTable(r.admin, func(table *directory.Table) bool { return table.Routes.GetRoute(group).Position.GetGeneration() > 0 }) {
+		if readTable(r.admin, func(table *directory.Table) bool {
+			return table.Routes.GetGroupConfig(group).Position.GetGeneration() > 0
+		}) {
 			for _, ref := range query.Copies {
 				query.Digests = append(query.Digests, digests[ref])
 			}

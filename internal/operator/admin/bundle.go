@@ -224,7 +224,7 @@ func (b *Bundle) createDataDirectories(ctx context.Context, layout Layout, index
 	if err != nil {
 		return err
 	}
-	routesByMember := map[protocol.PeerID][]protocol.Route{}
+	routesByMember := map[protocol.PeerID][]protocol.GroupConfig{}
 	if includesReplicas {
 		routesByMember = b.indexRoutesByMember()
 	}
@@ -248,10 +248,10 @@ func (b *Bundle) createDataDirectories(ctx context.Context, layout Layout, index
 	})
 }
 
-func (b *Bundle) indexRoutesByMember() map[protocol.PeerID][]protocol.Route {
-	routes := map[protocol.PeerID][]protocol.Route{}
+func (b *Bundle) indexRoutesByMember() map[protocol.PeerID][]protocol.GroupConfig {
+	routes := map[protocol.PeerID][]protocol.GroupConfig{}
 	for group := range protocol.GroupID(b.contents.Archive.GroupCount) {
-		route := b.table.Routes.GetRoute(group)
+		route := b.table.Routes.GetGroupConfig(group)
 		for _, member := range route.Members {
 			routes[member.Peer] = append(routes[member.Peer], route)
 		}

@@ -155,7 +155,7 @@ func (i *Issuer) createBundle(ctx context.Context, bootstrapMembers []roster.Boo
 	}
 	random := mathrand.New(mathrand.NewPCG(mathrand.Uint64(), mathrand.Uint64()))
 	for _, route := range witness.PlanBootstrapRoutes(records, contents.Archive.GroupCount, contents.Archive.WitnessCount, random) {
-		table.Routes.MergeRoute(route)
+		table.Routes.MergeGroupConfig(route)
 	}
 	for _, index := range random.Perm(len(records))[:min(len(records), contactCount)] {
 		contents.Contacts = append(contents.Contacts, profile.Contact{ID: records[index].ID, Address: records[index].Address})

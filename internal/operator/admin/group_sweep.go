@@ -97,7 +97,7 @@ func (s *groupSweep) addGroup(group Group, status *protocol.GroupStatus) {
 // GetGroupStatus asks one group. With an error, the GroupStatus is nil and the Group still names the known witnesses.
 func (a *Admin) GetGroupStatus(ctx context.Context, id protocol.GroupID, query protocol.GetGroupStatus) (Group, *protocol.GroupStatus, error) {
 	status, err := callGroup[*protocol.GroupStatus](ctx, a, id, &query)
-	route := a.getRoute(id)
+	route := a.getGroupConfig(id)
 	group := Group{ID: id, Generation: route.Position.GetGeneration()}
 	for _, member := range route.Members {
 		if member.IsLearner {

@@ -189,7 +189,7 @@ func (a *Admin) offerUnrecordedCopies(ctx context.Context, holder protocol.PeerI
 	}
 	for group, offered := range byGroup {
 		generation := readTable(a, func(table *directory.Table) protocol.Generation {
-			return table.Routes.GetRoute(group).Position.GetGeneration()
+			return table.Routes.GetGroupConfig(group).Position.GetGeneration()
 		})
 		// Nobody has read these bytes. The handoff that follows verifies them.
 		outcome, err := callGroup[*protocol.Outcome](ctx, a, group, &protocol.Adopt{Holder: holder, Labels: offered, Generation: generation, LacksBytes: true})

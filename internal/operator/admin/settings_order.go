@@ -34,7 +34,7 @@ func (a *Admin) listSettingsPeers() []protocol.PeerID {
 
 // listSettingsVoters returns the sorted IDs of the unretired voters of settingsGroup.
 func (a *Admin) listSettingsVoters() (ids []protocol.PeerID) {
-	for _, member := range a.getRoute(settingsGroup).Members {
+	for _, member := range a.getGroupConfig(settingsGroup).Members {
 		if !member.IsLearner && !a.isRetiredPeer(member.Peer) {
 			ids = append(ids, member.Peer)
 		}

@@ -22,7 +22,7 @@ import (
 //	group u32, stored at i64, offset u64, CRC-32C of the preceding bytes u32, key [32]
 //
 // The checksum excludes the key, so a copy with a damaged key is still listed.
-// If the high bits of "stored at" are 10, which no clock yields, the next 20 are a protocol.HistoryID and only the low 42 are the time.
+// If the high bits of "stored at" are 10, which no clock yields, the next 20 are a protocol.TimelineID and only the low 42 are the time.
 //
 // A copy's bytes start at its offset in the object file: AES-256-GCM chunks of chunkSize bytes
 // (the last may be shorter), each followed by its tag. The nonce is the chunk's index,
@@ -108,22 +108,22 @@ func getEncryptedSize(size int64) int64 { return size + (size+chunkSize-1)/chunk
 type slot struct {
 	batch    batchID
 	storedAt protocol.Timestamp
-	history  protocol.HistoryID
+	history  protocol.TimelineID
 	storedCopy
 }
 
-func encodeStoredAt(storedAt protocol.Timestamp, history protocol.HistoryID) uint64 {
+func encodeStoredAt(storedAt protocol.Timestamp, history protocol.TimelineID) uint64 {
 	if history == 0 {
 		return uint64(storedAt)
 	}
-	return historyPrefix<<historyPrefixShift | uint64(history&protocol.MaxHistoryID)<<storedAtBitCount | uint64(min(max(storedAt, 0), maxStoredAt))
+	return historyPrefix<<historyPrefixShift | uint64(history&protocol.MaxTimelineID)<<storedAtBitCount | uint64(min(max(storedAt, 0), maxStoredAt))
 }
 
-func decodeStoredAt(encoded uint64) (protocol.Timestamp, protocol.HistoryID) {
+func decodeStoredAt(encoded uint64) (protocol.Timestamp, protocol.TimelineID) {
 	if encoded>>historyPrefixShift != historyPrefix {
 		return protocol.Timestamp(encoded), 0
 	}
-	return protocol.Timestamp(encoded & maxStoredAt), protocol.HistoryID(encoded>>storedAtBitCount) & protocol.MaxHistoryID
+	return protocol.Timestamp(encoded & maxStoredAt), protocol.TimelineID(encoded>>storedAtBitCount) & protocol.MaxTimelineID
 }
 
 // encodeSlot overwrites the first slotSize bytes of destination.

@@ -12,7 +12,7 @@ func TestHistorySurvivesPartialWipesAndReopening(t *testing.T) {
 	store, _ := openTestStore(t, directory, Options{})
 	writer, err := writeBytes(store, labels)
 	testassert.RequireNoError(t, err)
-	writer.SetHistory(protocol.MaxHistoryID)
+	writer.SetHistory(protocol.MaxTimelineID)
 	testassert.RequireNoError(t, writer.WriteKeys(testStoredAt))
 	for len(labels) > 1 {
 		testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(labels[0])))
@@ -20,7 +20,7 @@ func TestHistorySurvivesPartialWipesAndReopening(t *testing.T) {
 		var batches []Batch
 		store, batches = openTestStore(t, directory, Options{})
 		labels = labels[1:]
-		requireEqual(t, "batches", batches, []Batch{{testGroup, 1, testStoredAt, labels, protocol.MaxHistoryID}})
+		requireEqual(t, "batches", batches, []Batch{{testGroup, 1, testStoredAt, labels, protocol.MaxTimelineID}})
 	}
 }
 

@@ -41,7 +41,7 @@ type Batch struct {
 	Transfer protocol.TransferID
 	StoredAt protocol.Timestamp
 	Labels   []protocol.Label
-	History  protocol.HistoryID
+	History  protocol.TimelineID
 }
 
 // Usage summarizes a store.
@@ -65,7 +65,7 @@ type batchID struct {
 type storedBatch struct {
 	id       batchID
 	storedAt protocol.Timestamp
-	history  protocol.HistoryID
+	history  protocol.TimelineID
 	copies   []storedCopy // In the order of their bytes.
 	// hasFailedWrite tells that the label file may lack some of the copies.
 	hasFailedWrite bool

@@ -237,7 +237,7 @@ func (w *BatchWriter) SyncBytes() ([]protocol.Label, error) {
 }
 
 // SetHistory sets the Batch.History that WriteKeys stores.
-func (w *BatchWriter) SetHistory(history protocol.HistoryID) { w.batch.history = history }
+func (w *BatchWriter) SetHistory(history protocol.TimelineID) { w.batch.history = history }
 
 // WriteKeys makes the copies that SyncBytes returned readable and durable, and reads their labels back. From then on only Wipe removes them.
 // After a crash or an error any subset of them may be readable, so the caller must not commit the transfer and must wipe all.

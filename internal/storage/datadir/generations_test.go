@@ -25,7 +25,7 @@ func TestGenerationsSurviveDamageToEitherFile(t *testing.T) {
 	expectLoaded(protocol.SavedGenerations{})
 	saved := protocol.SavedGenerations{
 		Claims: []protocol.GenerationClaim{{Group: 1, Generation: 3, Replaced: 2, Claimant: 4}},
-		Fences: []protocol.Route{{Group: 5, Position: protocol.NewPosition(6, 1), Members: []protocol.Member{{Peer: 7, Replica: 8}}}},
+		Fences: []protocol.GroupConfig{{Group: 5, Position: protocol.NewPosition(6, 1), Members: []protocol.Member{{Peer: 7, Replica: 8}}}},
 	}
 	testassert.RequireNoError(t, locked.SaveGenerations(&saved))
 	flipBit := func(name string) {

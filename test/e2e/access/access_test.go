@@ -36,15 +36,15 @@ type accessRule struct {
 	path           requestPath
 	otherPath      requestPath // Empty if there is only one.
 	isNotification bool
-	standings      protocol.Standing // The restricted standings that may send it too.
-	isForSalvage   bool              // A revoked peer may send it only during a salvage, which its handler checks.
+	standings      protocol.CredentialStatus // The restricted standings that may send it too.
+	isForSalvage   bool                      // A revoked peer may send it only during a salvage, which its handler checks.
 }
 
 // accessRules repeats the registry's rules on purpose, so that a change of either needs a change of the other.
 var accessRules = map[string]accessRule{
 	"Ping":             {roles: allRoles, path: controlPath},
-	"GroupRequest":     {roles: allRoles, path: controlPath, standings: protocol.StandingRevoked},
-	"GetView":          {roles: allRoles, path: controlPath, standings: protocol.StandingRevoked},
+	"GroupRequest":     {roles: allRoles, path: controlPath, standings: protocol.CredentialRevoked},
+	"GetView":          {roles: allRoles, path: controlPath, standings: protocol.CredentialRevoked},
 	"PollReplica":      {roles: peerRole | administratorRole, path: controlPath},
 	"CompareDirectory": {roles: peerRole | administratorRole, path: controlPath},
 	"PullDirectory":    {roles: peerRole | administratorRole, path: controlPath},
@@ -54,7 +54,7 @@ var accessRules = map[string]accessRule{
 
 	"Offer":            {roles: peerRole, path: controlPath, otherPath: dataPath, isForSalvage: true},
 	"GetOwnRecord":     {roles: peerRole, path: controlPath},
-	"AnnounceRecord":   {roles: peerRole, path: controlPath, standings: protocol.StandingExpired},
+	"AnnounceRecord":   {roles: peerRole, path: controlPath, standings: protocol.CredentialExpired},
 	"Instance":         {roles: peerRole, path: controlPath},
 	"Recheck":          {roles: peerRole, path: controlPath},
 	"CopyNotification": {roles: peerRole, path: controlPath},
@@ -64,24 +64,24 @@ var accessRules = map[string]accessRule{
 	"ProbeMembership":  {roles: peerRole, path: controlPath},
 
 	"CreateReplica":        {roles: peerRole, path: controlPath},
-	"DialBack":             {roles: allRoles, path: controlPath, standings: protocol.StandingExpired},
+	"DialBack":             {roles: allRoles, path: controlPath, standings: protocol.CredentialExpired},
 	"Introduce":            {roles: peerRole, path: dataPath},
-	"AttachRelay":          {roles: peerRole, path: dataPath, standings: protocol.StandingExpired},
-	"OfferRelayLeg":        {roles: peerRole, path: dataPath, standings: protocol.StandingExpired},
+	"AttachRelay":          {roles: peerRole, path: dataPath, standings: protocol.CredentialExpired},
+	"OfferRelayLeg":        {roles: peerRole, path: dataPath, standings: protocol.CredentialExpired},
 	"RaftBatch":            {roles: peerRole, path: controlPath, isNotification: true},
 	"ReplicaGone":          {roles: peerRole, path: controlPath, isNotification: true},
 	"RecordWatermarks":     {roles: peerRole, path: controlPath, isNotification: true},
 	"MergeSurvivor":        {roles: peerRole, path: groupPath},
 	"PrepareHandoff":       {roles: peerRole, path: groupPath, isForSalvage: true},
 	"Commit":               {roles: peerRole, path: groupPath},
-	"ReportDamage":         {roles: peerRole, path: groupPath, standings: protocol.StandingRevoked},
+	"ReportDamage":         {roles: peerRole, path: groupPath, standings: protocol.CredentialRevoked},
 	"CheckTransfer":        {roles: peerRole, path: groupPath, isForSalvage: true},
-	"CheckUnlabelledBytes": {roles: peerRole, path: groupPath, standings: protocol.StandingRevoked},
+	"CheckUnlabelledBytes": {roles: peerRole, path: groupPath, standings: protocol.CredentialRevoked},
 	"GetPlacementHints":    {roles: peerRole, path: groupPath, isForSalvage: true},
 
 	"Abort":            {roles: peerRole | storeRoles, path: groupPath, isForSalvage: true},
 	"StreamHeader":     {roles: peerRole | storeRoles, path: dataPath, isForSalvage: true},
-	"CheckCopies":      {roles: peerRole | administratorRole, path: groupPath, standings: protocol.StandingRevoked},
+	"CheckCopies":      {roles: peerRole | administratorRole, path: groupPath, standings: protocol.CredentialRevoked},
 	"CompareParts":     {roles: peerRole | administratorRole, path: controlPath},
 	"DirectoryEntries": {roles: peerRole | administratorRole, path: controlPath},
 
@@ -112,7 +112,7 @@ var accessRules = map[string]accessRule{
 	"FinishRecovery":   {roles: administratorRole, path: groupPath},
 
 	"ProbeResult": {}, "DialBackResult": {}, "RelayLegDemand": {}, "Introduction": {},
-	"SalvageReport":    {roles: peerRole, path: controlPath, standings: protocol.StandingRevoked},
+	"SalvageReport":    {roles: peerRole, path: controlPath, standings: protocol.CredentialRevoked},
 	"GetSalvageReport": {roles: administratorRole, path: controlPath},
 
 	"View": {}, "Revocation": {},
@@ -254,7 +254,7 @@ func TestOnlyTheOrderKeyGivesOrders(t *testing.T) {
 		}
 	}
 	orderKey, otherKey := ed25519.PrivateKey(c.loadAdministratorProfile().OrderSigningKey), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	administrator.expectCode(target, controlPath, &protocol.DirectoryEntries{Routes: []protocol.Route{{}}}, protocol.CodeDenied)
+	administrator.expectCode(target, controlPath, &protocol.DirectoryEntries{Routes: []protocol.GroupConfig{{}}}, protocol.CodeDenied)
 	pushAlert(peer, otherKey, protocol.CodeInvalid)
 	pushAlert(administrator, otherKey, protocol.CodeInvalid)
 	pushAlert(c.loadProfileCaller(c.GetClientProfilePath()), orderKey, protocol.CodeDenied)
@@ -278,8 +278,8 @@ func TestRevokedExpiredAndForeignCertificatesCanDoNothing(t *testing.T) {
 		})
 	}
 	expired := c.inviteClient(protocol.RoleWriter, -time.Hour)
-	for caller, standing := range map[*rawCaller]protocol.Standing{
-		revoked[0]: protocol.StandingRevoked, revoked[1]: protocol.StandingRevoked, expired: protocol.StandingExpired,
+	for caller, standing := range map[*rawCaller]protocol.CredentialStatus{
+		revoked[0]: protocol.CredentialRevoked, revoked[1]: protocol.CredentialRevoked, expired: protocol.CredentialExpired,
 	} {
 		for _, message := range listEncodableMessages() {
 			if rule := accessRules[protocol.GetMessageName(message)]; rule.standings&standing != 0 && rule.roles&caller.Role != 0 {
@@ -287,7 +287,7 @@ func TestRevokedExpiredAndForeignCertificatesCanDoNothing(t *testing.T) {
 			}
 			for _, path := range listPaths(message) {
 				expected, rule := protocol.CodeDenied, accessRules[protocol.GetMessageName(message)]
-				if rule.isForSalvage && caller.Role == peerRole && standing == protocol.StandingRevoked && path != rule.path && path != rule.otherPath && path != groupPath {
+				if rule.isForSalvage && caller.Role == peerRole && standing == protocol.CredentialRevoked && path != rule.path && path != rule.otherPath && path != groupPath {
 					expected = protocol.CodeInvalid
 				}
 				caller.expectCode(target, path, message, expected)
@@ -304,7 +304,7 @@ func TestOnlyARecoveryListsCopiesAndReadsKeptVersions(t *testing.T) {
 	t.Parallel()
 	c := startAccessCluster(t)
 	target, witness := c.nonWitnesses[0], c.loadPeerCaller(c.witnesses[0])
-	for _, query := range []*protocol.ListCopies{{}, {Groups: []protocol.GroupID{0}, Fences: []protocol.Route{{}}}} {
+	for _, query := range []*protocol.ListCopies{{}, {Groups: []protocol.GroupID{0}, Fences: []protocol.GroupConfig{{}}}} {
 		witness.expectCode(target, controlPath, query, protocol.CodeNotWitness)
 	}
 	c.loadProfileCaller(c.GetClientProfilePath()).expectCode(target, dataPath, &protocol.ReadRequest{KeptVersion: 2}, protocol.CodeDenied)

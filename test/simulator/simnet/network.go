@@ -68,7 +68,7 @@ func (p *Process) hasPathTo(target *Process) bool {
 func (p *Process) AuthenticateCaller(remote *Process) protocol.Caller {
 	caller := remote.Caller
 	if p.IsRevoked != nil && p.IsRevoked(caller.ID) {
-		caller.Standing = protocol.StandingRevoked
+		caller.Standing = protocol.CredentialRevoked
 	}
 	return caller
 }

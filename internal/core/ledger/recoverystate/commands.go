@@ -33,7 +33,7 @@ func (s *State) ApplyCommand(command protocol.Message, now protocol.Timestamp) p
 // CheckCommand refuses a command of a recovery that the leader must not propose in this state.
 // ApplyCommand cannot make these checks, because stored entries may name no generation.
 func (s *State) CheckCommand(command protocol.Command) *protocol.Error {
-	group := s.ledger.GetRoute().Group
+	group := s.ledger.GetGroupConfig().Group
 	var refusal *protocol.Error
 	switch command := command.(type) {
 	case *protocol.MergeSurvivor:
@@ -63,7 +63,7 @@ func (l *Ledger) checkGeneration(command protocol.Command, expected protocol.Gen
 		return protocol.NewError(protocol.CodeInvalid, "%s names generation 0, expected that of a recovery", protocol.GetMessageName(command))
 	case expected != actual:
 		return protocol.NewError(protocol.CodeSuperseded,
-			"group %d is in generation %d, but the copies were listed for generation %d, so run the recovery again", l.GetRoute().Group, actual, expected)
+			"group %d is in generation %d, but the copies were listed for generation %d, so run the recovery again", l.GetGroupConfig().Group, actual, expected)
 	default:
 		return nil
 	}
@@ -111,7 +111,7 @@ func (s *State) adoptCopy(label protocol.Label, damage protocol.Code, commit pro
 
 // recordProgress only adds to the progress, so that concurrent and repeated runs of a recovery converge.
 func (s *State) recordProgress(command *protocol.RecordProgress) protocol.Message {
-	if command.UpgradedRoute == s.ledger.GetRoute().Position {
+	if command.UpgradedRoute == s.ledger.GetGroupConfig().Position {
 		s.upgradeState()
 	}
 	if p := &s.progress; s.phase == phaseRunning {

@@ -43,9 +43,9 @@ func (t *versionTable) mergeTimeline(page *protocol.MergeSurvivor) {
 
 // RequiresForkAssumption reports whether a copy is obsolete only because the source replicas do not list its version,
 // although their timeline is not known to include its origin. Such a copy must not be wiped, and is quarantined after AssumeFork.
-// Where they lack the HistoryID, an unconfirmed wipe of ref on holder shows that their timeline includes the copy.
+// Where they lack the TimelineID, an unconfirmed wipe of ref on holder shows that their timeline includes the copy.
 func (s *State) RequiresForkAssumption(holder protocol.PeerID, ref protocol.CopyRef, origin protocol.HistoryPoint) bool {
-	if !s.HasExtendedMetadata() || origin.History == 0 || s.ledger.Timeline.GetHistoryID(origin.Position) == origin.History {
+	if !s.HasExtendedMetadata() || origin.History == 0 || s.ledger.Timeline.GetTimelineID(origin.Position) == origin.History {
 		return false
 	}
 	known := s.versions.getSource(ref.Object)
@@ -54,9 +54,9 @@ func (s *State) RequiresForkAssumption(holder protocol.PeerID, ref protocol.Copy
 	return known.classifyVersion(ref.Object, ref.Version) < withoutFork && (!s.versions.isUnidentifiedEntry(origin.Position) || !s.ledger.HasCommittedCopy(holder, ref))
 }
 
-// isUnidentifiedEntry reports whether a source replica has applied position, but the ledger lacks its HistoryID.
+// isUnidentifiedEntry reports whether a source replica has applied position, but the ledger lacks its TimelineID.
 func (t *versionTable) isUnidentifiedEntry(position protocol.Position) bool {
-	return position <= findLog(t.metadata.logs, position.GetGeneration()).Applied && t.ledger.Timeline.GetHistoryID(position) == 0
+	return position <= findLog(t.metadata.logs, position.GetGeneration()).Applied && t.ledger.Timeline.GetTimelineID(position) == 0
 }
 
 // NeedsUnconfirmedWipe reports whether RequiresForkAssumption may need the unconfirmed wipe of ref, because a listing of holder may still offer that copy.

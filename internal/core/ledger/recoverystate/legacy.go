@@ -15,7 +15,7 @@ func (s *State) NeedsUpgrade() bool {
 
 func (s *State) checkUpgrade() *protocol.Error {
 	if s.NeedsUpgrade() {
-		return protocol.NewError(protocol.CodeNoMajority, "an earlier release rebuilt group %d, and its leader has not yet converted the ledger", s.ledger.GetRoute().Group)
+		return protocol.NewError(protocol.CodeNoMajority, "an earlier release rebuilt group %d, and its leader has not yet converted the ledger", s.ledger.GetGroupConfig().Group)
 	}
 	return nil
 }

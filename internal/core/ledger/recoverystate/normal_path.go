@@ -61,7 +61,7 @@ func (s *State) CheckRead(id protocol.ObjectID, current *records.Object) *protoc
 	default:
 		return nil
 	}
-	return protocol.NewError(protocol.CodeUnrecovered, format, s.ledger.GetRoute().Group, id)
+	return protocol.NewError(protocol.CodeUnrecovered, format, s.ledger.GetGroupConfig().Group, id)
 }
 
 // AdjustPrecondition returns code, the result of comparing a precondition with current, or CodeUnrecovered if that result may be wrong.

@@ -34,8 +34,8 @@ type Ledger struct {
 	Requests, Keys *outcomes.Window
 	Timeline       *timeline.Timeline
 
-	GetApplied func() protocol.Position
-	GetRoute   func() protocol.Route
+	GetApplied     func() protocol.Position
+	GetGroupConfig func() protocol.GroupConfig
 	// ReleaseCopy cancels the handoff of a recorded copy that is about to be replaced, and lists the copy for wiping.
 	ReleaseCopy func(*records.Object)
 	// HasCommittedCopy reports whether the ledger records ref on holder, or awaits its wipe there.

@@ -1,7 +1,7 @@
 // Package timeline identifies the entries of a ledger's log, also after the log has been compacted.
 //
 // Witnesses that are all restored from backups reuse the positions that they have lost, so one position can have two commands.
-// Each leader numbers its proposals from a random start. The high bits of that number are its protocol.HistoryID, and tell
+// Each leader numbers its proposals from a random start. The high bits of that number are its protocol.TimelineID, and tell
 // the two commands apart. A span is the consecutive commands with one such ID, and a Timeline stores the last command of each span.
 //
 // A snapshot of an old release lacks this state, so replicas may differ in it. A command may therefore depend on it
@@ -60,7 +60,7 @@ func (t *Timeline) Reset(applied protocol.Position) { *t = Timeline{spans: Spans
 
 // RecordCommand takes the position and the proposal number of the next applied command.
 func (t *Timeline) RecordCommand(position protocol.Position, proposal uint64) {
-	point := protocol.HistoryPoint{Position: position, History: 1 + protocol.HistoryID(proposal>>32)%protocol.MaxHistoryID}
+	point := protocol.HistoryPoint{Position: position, History: 1 + protocol.TimelineID(proposal>>32)%protocol.MaxTimelineID}
 	if last := &t.spans[len(t.spans)-1]; last.History == point.History {
 		*last = point
 		return
@@ -82,8 +82,8 @@ func (t *Timeline) getGeneration() protocol.Generation {
 	return t.GetLastCommand().Position.GetGeneration()
 }
 
-// GetHistoryID returns the HistoryID of the command at position, or zero if it is unknown.
-func (t *Timeline) GetHistoryID(position protocol.Position) protocol.HistoryID {
+// GetTimelineID returns the TimelineID of the command at position, or zero if it is unknown.
+func (t *Timeline) GetTimelineID(position protocol.Position) protocol.TimelineID {
 	if index := t.spans.findSpan(position); index < len(t.spans) {
 		return t.spans[index].History
 	}
@@ -112,10 +112,10 @@ func (t *Timeline) InheritSpans(inherited Spans, isSelected func(protocol.Genera
 }
 
 // SplitSpans ends a span at each of commands that the timeline includes, so that a later merge compares those commands too.
-// It changes no result of GetHistoryID.
+// It changes no result of GetTimelineID.
 func (t *Timeline) SplitSpans(commands ...protocol.HistoryPoint) {
 	for _, command := range commands {
-		if index := t.spans.findSpan(command.Position); command.History != 0 && t.GetHistoryID(command.Position) == command.History && t.spans[index] != command {
+		if index := t.spans.findSpan(command.Position); command.History != 0 && t.GetTimelineID(command.Position) == command.History && t.spans[index] != command {
 			t.spans = slices.Insert(slices.Clone(t.spans), index, command)
 		}
 	}

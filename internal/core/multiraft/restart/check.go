@@ -73,7 +73,7 @@ func (c *Check) ListAwaitedPeers() []protocol.PeerID { return slices.Clone(c.awa
 
 // Poll is the sum of the answers to one round of PollReplica calls.
 type Poll struct {
-	newest      protocol.Route
+	newest      protocol.GroupConfig
 	answers     answerSet // Of the replicas that may vote.
 	highestTerm uint64
 	barrier     LogTail // The entry that a leader has committed for this boot, or zero.
@@ -81,13 +81,13 @@ type Poll struct {
 }
 
 // NewPoll starts from the replica's own configuration.
-func NewPoll(route protocol.Route) *Poll { return &Poll{newest: route, answers: answerSet{}} }
+func NewPoll(route protocol.GroupConfig) *Poll { return &Poll{newest: route, answers: answerSet{}} }
 
-// GetRoute returns the newest known configuration, whose voters must answer.
-func (p *Poll) GetRoute() protocol.Route { return p.newest }
+// GetGroupConfig returns the newest known configuration, whose voters must answer.
+func (p *Poll) GetGroupConfig() protocol.GroupConfig { return p.newest }
 
-// MergeRoute reports whether route is newer than any that the poll knew.
-func (p *Poll) MergeRoute(route protocol.Route) (isNewer bool) {
+// MergeGroupConfig reports whether route is newer than any that the poll knew.
+func (p *Poll) MergeGroupConfig(route protocol.GroupConfig) (isNewer bool) {
 	isNewer = route.Position > p.newest.Position
 	if isNewer {
 		p.newest = route

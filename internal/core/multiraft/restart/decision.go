@@ -91,7 +91,7 @@ func Decide(check Check, poll *Poll, facts Facts) (Decision, Check) {
 
 // decideRemoval reports whether newest omits the replica, and enough of its voters have applied it to do without the replica.
 // Within a generation half of them suffice: every majority then has one, from which the others adopt the commit.
-func decideRemoval(newest protocol.Route, current tally, facts Facts) (action Action, isRemoved bool) {
+func decideRemoval(newest protocol.GroupConfig, current tally, facts Facts) (action Action, isRemoved bool) {
 	if _, isMember := newest.FindReplica(facts.Replica); isMember || newest.Position < facts.Route {
 		return action, false
 	}
@@ -131,7 +131,7 @@ func decideUntrusted(check Check, poll *Poll, current tally, facts Facts) (Actio
 }
 
 // listUnavailableSources returns the voters that have reported a fresher log than tail, and cannot send it now.
-func listUnavailableSources(route protocol.Route, lastAnswers answerSet, current tally, tail LogTail) (peers []protocol.PeerID) {
+func listUnavailableSources(route protocol.GroupConfig, lastAnswers answerSet, current tally, tail LogTail) (peers []protocol.PeerID) {
 	for _, member := range route.Members {
 		last := lastAnswers[member.Replica]
 		if last != nil && !member.IsLearner && (last.IsStalled || slices.Contains(current.silentPeers, member.Peer)) && tail.IsBehind(getReportedTail(last)) {
@@ -151,7 +151,7 @@ type tally struct {
 	hasLeader, acceptsRollbackEvidence bool
 }
 
-func tallyAnswers(route protocol.Route, answers answerSet, self protocol.ReplicaID) (sum tally) {
+func tallyAnswers(route protocol.GroupConfig, answers answerSet, self protocol.ReplicaID) (sum tally) {
 	for _, member := range route.Members {
 		switch answer := answers[member.Replica]; {
 		case member.IsLearner || member.Replica == self:

@@ -14,8 +14,8 @@ var (
 	ownRoute  = newRoute(5, 1, 2, 3, 4, 5)
 )
 
-func newRoute(position protocol.Position, voters ...protocol.ReplicaID) protocol.Route {
-	route := protocol.Route{Position: position}
+func newRoute(position protocol.Position, voters ...protocol.ReplicaID) protocol.GroupConfig {
+	route := protocol.GroupConfig{Position: position}
 	for _, id := range voters {
 		route.Members = append(route.Members, protocol.Member{Peer: protocol.PeerID(id), Replica: id})
 	}
@@ -23,7 +23,7 @@ func newRoute(position protocol.Position, voters ...protocol.ReplicaID) protocol
 }
 
 // newAnswers returns the answers of voters that have applied route, and whose logs end at tail.
-func newAnswers(route protocol.Route, tail LogTail, voters ...protocol.ReplicaID) (answers []protocol.ReplicaState) {
+func newAnswers(route protocol.GroupConfig, tail LogTail, voters ...protocol.ReplicaID) (answers []protocol.ReplicaState) {
 	for _, id := range voters {
 		answers = append(answers, protocol.ReplicaState{Replica: id, Route: route, Term: tail.Term, LastTerm: tail.Term, LastIndex: tail.Index})
 	}
@@ -35,7 +35,7 @@ func runPoll(t *testing.T, check Check, facts Facts, answers []protocol.ReplicaS
 	poll := NewPoll(ownRoute)
 	for index := range answers {
 		check.RecordAnswer(poll, facts.Route, &answers[index])
-		poll.MergeRoute(answers[index].Route)
+		poll.MergeGroupConfig(answers[index].Route)
 	}
 	answerCount := len(check.lastAnswers)
 	decision, next := Decide(check, poll, facts)
