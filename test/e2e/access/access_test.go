@@ -118,7 +118,7 @@ var accessRules = map[string]accessRule{
 	"View": {}, "Revocation": {},
 	"RaiseFormat": {}, "DeclareFork": {}, "CheckedTransfer": {}, "UnlabelledBytesStatus": {}, "AddDisputes": {}, "EndDisputes": {}, "ConfirmWipes": {}, "Error": {}, "Done": {}, "GroupResponse": {}, "Prepared": {}, "Outcome": {}, "Location": {}, "Record": {},
 	"RecordPage": {}, "CopyStatuses": {}, "PlacementHints": {}, "LoadReport": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
-	"ReplicaCount": {}, "Member": {}, "Route": {}, "DirectoryDigests": {}, "DirectoryPage": {}, "PeerStatus": {}, "CopyPage": {},
+	"ReplicaCount": {}, "Member": {}, "GroupConfig": {}, "DirectoryDigests": {}, "DirectoryPage": {}, "PeerStatus": {}, "CopyPage": {},
 	"AbsentCopies": {}, "RetiredPeers": {}, "PeerCertificate": {}, "OwnRecord": {}, "RejectedObjects": {}, "RecoveryProgress": {},
 	"GroupStates": {}, "ReplicaReport": {}, "ClaimGrants": {},
 }

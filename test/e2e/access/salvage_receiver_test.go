@@ -24,8 +24,13 @@ import (
 
 // startWithRevokedHolder returns a stopped and revoked peer with at least 4 MB of documents, and the other peers, which have none.
 func startWithRevokedHolder(t *testing.T) (cluster *testcluster.Cluster, source *testcluster.Peer, others []*testcluster.Peer, held []string) {
+	return startWithRevokedHolderOf(t, testcluster.GenerateDocuments("papers", 160, 100_000))
+}
+
+func startWithRevokedHolderOf(
+	t *testing.T, documents testcluster.Documents,
+) (cluster *testcluster.Cluster, source *testcluster.Peer, others []*testcluster.Peer, held []string) {
 	cluster = testcluster.Start(t, testcluster.Options{PeerCount: 7, GroupCount: 1, PausesRotation: true})
-	documents := testcluster.GenerateDocuments("papers", 160, 100_000)
 	cluster.PutDocuments(documents)
 	source, held = harness.FindLargestHolder(cluster, documents)
 	for name := range documents {
@@ -82,7 +87,8 @@ func TestSalvageChoosesAReceiverWithCapacityAndReplacesAFailedOne(t *testing.T) 
 
 func TestSalvageReturnsToTheOnlyReceiverWithCapacity(t *testing.T) {
 	t.Parallel()
-	cluster, source, others, _ := startWithRevokedHolder(t)
+	// No document fits on the other peers. A witness hands on what it receives, and so could salvage smaller ones a few at a time.
+	cluster, source, others, _ := startWithRevokedHolderOf(t, testcluster.GenerateDocuments("papers", 8, 2_000_000))
 	witnesses := cluster.GetWitnesses(0)
 	receiver := others[slices.IndexFunc(others, func(peer *testcluster.Peer) bool { return !slices.Contains(witnesses, peer) })]
 	for _, peer := range others {
