@@ -93,6 +93,9 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 		func(ctx context.Context) error { return run.checkGroups(ctx, groups) },
 		func(ctx context.Context) error { return run.checkDisks(ctx, peers) })
 	if err == nil {
+		err = run.listKeptCopies(ctx)
+	}
+	if err == nil {
 		run.addKeptFindings()
 		err = concurrency.VisitItems(ctx, run.report.Findings, groupConcurrency, run.addFindingName)
 	}
@@ -110,6 +113,7 @@ type audit struct {
 	initiallyDownPeers map[protocol.PeerID]bool
 
 	incompleteGroups concurrentSet[protocol.GroupID]
+	rebuiltGroups    concurrentSet[protocol.GroupID]
 	unlistedPeers    concurrentSet[protocol.PeerID]
 
 	mutex  sync.Mutex

@@ -80,14 +80,22 @@ func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
 			window, windowCount = recordWindow{}, 0
 		}
 	}
-	if !status.KeepsVersions {
-		return nil
+	if status.KeepsVersions {
+		r.rebuiltGroups.addElement(group)
 	}
-	kept, err := r.admin.listRecordedCopies(ctx, group, protocol.ListRecords{ListsKept: true}, func(protocol.PeerID) bool { return true })
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.keptCopies = append(r.keptCopies, kept...)
-	return err
+	return nil
+}
+
+// listKeptCopies must follow the check of the disks. That check misses a copy that moves meanwhile,
+// and only the handoff makes the group list a copy that its recovery had not found.
+func (r *audit) listKeptCopies(ctx context.Context) error {
+	return concurrency.VisitItems(ctx, r.rebuiltGroups.listSorted(), auditedGroupConcurrency, func(ctx context.Context, _ int, group protocol.GroupID) error {
+		kept, err := r.admin.listRecordedCopies(ctx, group, protocol.ListRecords{ListsKept: true}, func(protocol.PeerID) bool { return true })
+		r.mutex.Lock()
+		r.keptCopies = append(r.keptCopies, kept...)
+		r.mutex.Unlock()
+		return r.recordMajorityLoss(group, err)
+	})
 }
 
 // addKeptFindings reports the kept copies that the check of the disks has missed: they moved, are damaged or have a retired holder.
