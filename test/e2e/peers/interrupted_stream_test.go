@@ -64,11 +64,14 @@ func TestBrokenStreamCommitsTheDocumentsThatArrived(t *testing.T) {
 	}
 	// A kill may come before any stream's first document has arrived. The killed sender's reservations count against
 	// the load limit of its next stop, so retryDelay exceeds their lifetime.
+	// Each attempt kills at another offset, because a fixed one can always fall between two batches.
 	const retryDelay = 12 * time.Second
+	killOffset := uint64(150_000)
 	cluster.WaitUntil("a receiver has committed a part of a stream", func(context.Context) error {
 		restartWithSlowUpload(cluster, sender)
 		testassert.RequireNoError(t, sender.SendSignal(os.Interrupt))
-		waitForStreamedBytes(cluster, sender, 150_000)
+		waitForStreamedBytes(cluster, sender, killOffset)
+		killOffset += 35_000
 		sender.Kill()
 		for killedAt := time.Now(); time.Since(killedAt) < retryDelay; time.Sleep(100 * time.Millisecond) {
 			if slices.ContainsFunc(cluster.GetPeers(), hasCommittedPart) {
