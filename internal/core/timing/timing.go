@@ -16,6 +16,8 @@ const (
 	GroupRequestTimeout = 5 * time.Second
 	// LeaderWaitTimeout is the longest timeout of a request that a witness holds until it knows a leader.
 	LeaderWaitTimeout = 30 * time.Second
+	// MaxReplyDelay is the time within which a handler must reply, because the transport may drop a later reply.
+	MaxReplyDelay = protocol.GracePeriod / 2
 	// PartInterval separates the events of a job that reads a whole ledger, so that heartbeats and requests run between them.
 	PartInterval = time.Millisecond
 	// MaxViewAge is the time after a comparison of views from which a client accepts no answer until it has made another.

@@ -45,7 +45,7 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 	}
 	switch leader := replica.GetLeaderPeer(); {
 	case s.leaderships[message.Group] != nil:
-		s.leaderships[message.Group].executeRequest(caller, message.Body.Message, limitTimeout(message, timing.GroupRequestTimeout), reply)
+		s.leaderships[message.Group].executeRequest(caller, message.Body.Message, limitTimeout(message, timing.GroupRequestTimeout), s.limitReplyDelay(message, reply))
 	case leader == 0 && message.AwaitsLeader && !isForwarded:
 		// The last quarter of the caller's timeout is left for the refusal to arrive.
 		s.forwarder.delayRefusal(replica, message.Msgsize(), limitTimeout(message, timing.LeaderWaitTimeout)*3/4, s.newLeaderlessError(), reply)
@@ -55,6 +55,23 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 		forwarded := *message
 		forwarded.Origin, forwarded.Timeout = caller, limitTimeout(message, s.reactor.ScalePeerTimeout(leader, timing.GroupRequestTimeout))
 		s.forwarder.forwardRequest(replica, leader, &forwarded, request, reply)
+	}
+}
+
+// limitReplyDelay refuses a request that is still unanswered shortly before timing.MaxReplyDelay, if its caller would wait for longer.
+// That caller then repeats the request, instead of waiting for a reply that the transport may drop.
+func (s *Service) limitReplyDelay(request *protocol.GroupRequest, reply replyFunc) replyFunc {
+	if request.Timeout <= timing.MaxReplyDelay {
+		return reply
+	}
+	refusal := s.reactor.RunAfter(timing.MaxReplyDelay-timing.TickInterval, func() {
+		reply(protocol.NewError(protocol.CodeNoMajority, "leader %s has had no majority for the request within %s", s.reactor.Self, timing.MaxReplyDelay))
+	})
+	return func(body protocol.Message) {
+		if refusal.IsRunning() {
+			refusal.Stop()
+			reply(body)
+		}
 	}
 }
 

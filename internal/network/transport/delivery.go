@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -11,7 +12,7 @@ import (
 const (
 	// MaxReplyDelay is the time within which a handler must reply. The transport may drop a later reply: a closing
 	// control connection waits no longer for it. It equals the longest timeout that a slowdown gives a call.
-	MaxReplyDelay = protocol.GracePeriod / 2
+	MaxReplyDelay = timing.MaxReplyDelay
 	// MaxOfferReplyDelay is the same for an offer on a data connection, whose goroutine waits for the reply.
 	MaxOfferReplyDelay = MaxReplyDelay
 	// MaxQueueSize is the number of queued bytes from which further envelopes to one destination are dropped.
