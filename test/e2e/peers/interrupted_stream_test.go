@@ -58,7 +58,8 @@ func TestBrokenStreamCommitsTheDocumentsThatArrived(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true})
 	documents := testcluster.GenerateDocuments("b", 900, 6000)
 	cluster.PutDocuments(documents)
-	sender := cluster.GetHolder(documents.ListNames()[0])
+	// The other holder then stays below the load limit of a stop for several attempts.
+	sender, _ := harness.FindLargestHolder(cluster, documents)
 	hasCommittedPart := func(peer *testcluster.Peer) bool {
 		return strings.Contains(string(testassert.RequireValue(os.ReadFile(peer.LogPath))), "committing the objects that arrived")
 	}
@@ -66,7 +67,7 @@ func TestBrokenStreamCommitsTheDocumentsThatArrived(t *testing.T) {
 	// the load limit of its next stop, so retryDelay exceeds their lifetime.
 	// Each attempt kills at another offset, because a fixed one can always fall between two batches.
 	const retryDelay = 12 * time.Second
-	killOffset := uint64(150_000)
+	killOffset := uint64(100_000)
 	cluster.WaitUntil("a receiver has committed a part of a stream", func(context.Context) error {
 		restartWithSlowUpload(cluster, sender)
 		testassert.RequireNoError(t, sender.SendSignal(os.Interrupt))
