@@ -284,3 +284,40 @@ An independent tester judged the first change weaker as described, and the other
 ## Known issues that accepted any failure
 
 Eight places in the simulator's known issues took any violation or panic for their expected failure, after a tester had found that in a ninth. `catchViolation` now requires the text of that issue, and any other failure fails the test. That is stricter, and all still pass.
+
+## Changed with the format version and the seams
+
+A reader who had written none of these changes judged them, unless a row says otherwise. Tests on real processes moved to `test/e2e`, unchanged.
+
+| Test | Replacement or change | Verdict |
+|---|---|---|
+| `TestPowerFailureBeforeACommitLeavesOneCopyBesideAnAbsentSender` | `TestReceiverOfAnAbortedHandoffWipesOnceTheSenderHasVerifiedItsCopy`, `…BecomesSafeBesideAnAbsentSender`, `TestRunningPeersHaveOneCopyOfAnAbortedHandoffBesideAnAbsentSender` | Weaker by design: it required the wipe that loses a document after a restore. |
+| The oracle | It permits the rescue of an aborted handoff's copy, and counts an adoption that closes a handoff as unverified. | Justified. The first was looser than needed, and is tightened. |
+| The check that no healthy disk is blamed | It accepts that after restored witnesses. | Weaker, and tied to a known issue. Narrowed to the two tests that need it. |
+| The promise checker | It clears the damage after an old or empty disk, as a volunteer must. | Justified |
+| `TestPeerCostDoesNotGrowWithThePopulation` | It failed at 1.31 against 1.3, although both archives sent fewer messages than before. The mean of four seeds, 1.22, now has the limit 1.26. | As strict for a systematic growth. It no longer bounds one seed. |
+| `TestPeerThatLostCopiesAcceptsNothingUntilCleared` | It failed once. It now waits until the fault has left the peer, and a start takes the newest record instead of the first. | It only waits for a precondition. |
+| `TestSecondContentOfAVersionIsSaved`, formerly a known issue with an old holder | It failed once. The copy may now have left a holder that became a witness. | Slightly looser: if the holder was recruited, any holder passes. |
+| `TestSalvageReturnsToTheOnlyReceiverWithCapacity` | It failed once, because a witness passed small documents on. No document fits on the other peers now. | Only the setup changes. |
+| `TestBrokenStreamCommitsTheDocumentsThatArrived` | With two streams at a time, its kill at 150,000 bytes fell between two batches, and the receiver then reached the load limit of a stop. It kills the larger holder, from 100,000 bytes on. | By its author: only the setup changes. |
+| `TestDisputedNameAcceptsNoStore` | It replaces a test of the first rule for disputes, which accepted a store that the recovery then displaced. | Stricter |
+| `TestSweepRepeatsOnlyCallsThatFailedOnACongestedLink`, `TestSweepCompletesBehindLateAndLostReplies`, `TestSweepOnACongestedLinkDoesNotOverstateAnOutage` | Scenarios of `TestSweepBlamesExactlyTheSilentTargets` | Two points were weaker, and are restored. |
+| `TestOfferIgnoresTheUploadLimit`, `TestUploadLimiterCountsEveryByte` | `TestControlTrafficDoesNotWaitForStreams`, `TestUploadLimitCountsEveryByte` | As strict |
+| `TestOperatorIsToldTheShortestEpoch` | It expects 50 s instead of 48, because the limit includes headers. | As strict |
+| `TestRebuiltGroupHasOnlyUpgradedWitnesses` | `TestRaisedGroupRecruitsNoPeerWhose…`, `TestOutdatedSurvivorStartsNoGeneration…` | As strict |
+| `TestCommandOfAnEarlierReleaseStartsNoGeneration`, `TestSenderOfASecondContentWipesItWithoutADigest` | `TestCommandWithoutConsent…`, `TestSenderOfASecondContentWipesOnlyThatContent` | As strict |
+| `TestHalfOfThePeersRunThePreviousRelease`, `TestReleasedStructsDecodeToTheSameFields` | They use `c229af4`. | As strict |
+| 13 tests in which a witness kept a copy during a pause, or had a very slow uplink | Their setups follow the copy, or use 50,000 instead of 30,000 bytes a second with a larger snapshot. | As strict |
+| Two tests of unchecked profiles | They run on an archive of `c229af4`. | As strict, but a depositor's profile is no longer covered. |
+| Fixed known issues | They assert the promise. | Stricter |
+| 14 known issues of S3 tools | Three keep their assertion about the gateway. The others are advice in `docs/s3.md`. | Two had recorded real limits, which no test shows now. |
+
+These went with the code for running beside builds before `c229af4`. `TestBuildsBeforeThePreviousReleaseAreRefused` replaces them.
+
+| Tests | Code |
+|---|---|
+| `TestRevokeBesideAnEarlierReleaseVoidsNoOrderWithoutForce`, `TestUnstartedPeerIsNoEarlierRelease` | `countPeersWithoutSuspension` |
+| `TestKeyedDeletePassesAFailureThatContradictsItsRecord`, `TestKeyedDeleteReplaysNoFailureOfAnEarlierRelease` | `contradictsRecord` |
+| `TestUnaskedPeerGetsNoWipeWithoutADigestAfterAFork`, and the mutation "unasked peer wipes without a digest" | `isContentUnknown` |
+| `TestHandoffOfAForeignCopyStopsARestoredGroup` | `checkRefusedHandoff` |
+| Six known issues that needed such a build to run | None. A peer that left under such a build can still rejoin, which no test shows now. |

@@ -86,3 +86,15 @@ The method is the same. These ran on another day than the present figures, so th
 | `--objects 1000000 --epoch 4s` | Thousand handoffs/s, of 250 that are due | 250 | 203 (199–217) |
 | | Two-copy window p99, s | 0.30 (0.29–0.38) | 2.8 (1.9–2.8) |
 | | Bulk load, thousand objects/s | 71 (61–78) | 33 (20–39) |
+
+## The cost of the seams and the fixes beside them
+
+`c229af4` against `ac44d783`, alternately on an idle AMD EPYC guest with 32 vCPUs, three runs each, with
+`custody bench --peers 100 --warmup 6s --duration 10s --verify 0.01 --objects 340000 --epoch 5s`. No run had a violation. The changes were not measured one by one.
+
+| At 68,000 handoffs a second | `c229af4` | `ac44d783` |
+|---|---|---|
+| CPU µs for each handoff | 128.8, 129.2, 123.3 | 137.8, 131.5, 129.9 |
+| Read p99, ms | 8.7, 9.5, 8.3 | 10.8, 9.1, 9.1 |
+| Two-copy window p99, ms | 41, 35, 27 | 58, 36, 33 |
+| Fsyncs of a peer each second | 437 to 440 | 457 to 467, of which 24 are [the group index](group-index.md) |
