@@ -6,14 +6,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+
+	"custody/internal/protocol"
 )
 
-// MemberKey encrypts one column. It must be random, and must encrypt no other contents, because the counter always starts at 0.
-type MemberKey [32]byte
-
 // newKeystream returns the keystream of a column, positioned at offset.
-func (k *MemberKey) newKeystream(offset int64) cipher.Stream {
-	block, err := aes.NewCipher(k[:])
+func newKeystream(key *protocol.MemberKey, offset int64) cipher.Stream {
+	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic(err) // Only a wrong key length fails, and the type fixes it.
 	}
@@ -26,8 +25,8 @@ func (k *MemberKey) newKeystream(offset int64) cipher.Stream {
 
 // NewColumnReader returns length bytes of a member's column, from offset on. This is all that a holder sends as a source.
 // The member has size sealed bytes, which sealed supplies from offset on. It is not read if the range has only padding.
-func NewColumnReader(key *MemberKey, sealed io.Reader, size, offset, length int64) io.Reader {
-	return &columnReader{keystream: key.newKeystream(offset), sealed: sealed, sealedCount: max(0, size-offset), remainingCount: length}
+func NewColumnReader(key *protocol.MemberKey, sealed io.Reader, size, offset, length int64) io.Reader {
+	return &columnReader{keystream: newKeystream(key, offset), sealed: sealed, sealedCount: max(0, size-offset), remainingCount: length}
 }
 
 type columnReader struct {

@@ -14,7 +14,7 @@ import (
 //
 // If the range is the whole member, its last block is returned only if the digest matches; otherwise the error has CodeCorrupt.
 // Earlier blocks and partial ranges are unverified, so the caller must authenticate them, as opening a sealed object does.
-func NewMemberReader(stripe *Stripe, slot Slot, sources []Source, offset, length int64) (io.Reader, error) {
+func NewMemberReader(stripe *Stripe, slot protocol.Slot, sources []Source, offset, length int64) (io.Reader, error) {
 	if err := stripe.validateLayout(); err != nil {
 		return nil, err
 	}
@@ -29,7 +29,7 @@ func NewMemberReader(stripe *Stripe, slot Slot, sources []Source, offset, length
 	if err != nil {
 		return nil, err
 	}
-	reader := &memberReader{transform: transform, column: column, keystream: column.Key.newKeystream(offset), remainingCount: length}
+	reader := &memberReader{transform: transform, column: column, keystream: newKeystream(column.Key, offset), remainingCount: length}
 	if length == column.Size {
 		reader.hash = sha256.New()
 	}

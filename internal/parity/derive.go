@@ -105,7 +105,7 @@ func createSinks(stripe *Stripe, sources []Source, outputs []Output) ([]*shardSi
 			if err != nil {
 				return nil, err
 			}
-			sink.keystream, sink.contentCount = column.Key.newKeystream(0), column.Size
+			sink.keystream, sink.contentCount = newKeystream(column.Key, 0), column.Size
 			sink.expected, sink.isRecorded = column.Digest, true
 		}
 		sinks[index] = sink

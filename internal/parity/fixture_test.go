@@ -15,7 +15,7 @@ import (
 // fixture is a stripe with all its shards.
 type fixture struct {
 	Stripe
-	sealed map[Slot][]byte
+	sealed map[protocol.Slot][]byte
 	shards map[Shard][]byte
 	random *rand.Rand
 }
@@ -24,11 +24,11 @@ type fixture struct {
 func newFixture(t testing.TB, seed byte, sizes ...int) *fixture {
 	t.Helper()
 	generator := rand.NewChaCha8([32]byte{seed})
-	f := &fixture{sealed: map[Slot][]byte{}, shards: map[Shard][]byte{}, random: rand.New(generator)}
-	f.Length, f.ParityDigests = int64(slices.Max(sizes)), map[Slot]protocol.Digest{}
+	f := &fixture{sealed: map[protocol.Slot][]byte{}, shards: map[Shard][]byte{}, random: rand.New(generator)}
+	f.Length, f.ParityDigests = int64(slices.Max(sizes)), map[protocol.Slot]protocol.Digest{}
 	var members []Shard
-	for index, slot := range f.random.Perm(SlotCount)[:max(MinColumnCount, len(sizes))] {
-		column := NewFiller(Slot(slot), new(MemberKey))
+	for index, slot := range f.random.Perm(protocol.SlotCount)[:max(protocol.MinColumnCount, len(sizes))] {
+		column := NewFiller(protocol.Slot(slot), new(protocol.MemberKey))
 		_, _ = generator.Read(column.Key[:])
 		if index < len(sizes) {
 			sealed := make([]byte, sizes[index])
@@ -43,7 +43,7 @@ func newFixture(t testing.TB, seed byte, sizes ...int) *fixture {
 	rows, err := f.deriveShards(members, listParityRows())
 	testassert.RequireNoError(t, err)
 	for slot, row := range rows {
-		f.shards[Shard{Slot(slot), true}], f.ParityDigests[Slot(slot)] = row, sha256.Sum256(row)
+		f.shards[Shard{protocol.Slot(slot), true}], f.ParityDigests[protocol.Slot(slot)] = row, sha256.Sum256(row)
 	}
 	for index, column := range f.Columns {
 		if column.isKnownFiller() {
@@ -54,7 +54,7 @@ func newFixture(t testing.TB, seed byte, sizes ...int) *fixture {
 }
 
 func listParityRows() (rows []Shard) {
-	for slot := range Slot(SlotCount) {
+	for slot := range protocol.Slot(protocol.SlotCount) {
 		rows = append(rows, Shard{slot, true})
 	}
 	return rows
@@ -121,7 +121,7 @@ func (f *fixture) expectDerivation(t *testing.T, sources, targets []Shard) {
 }
 
 // readMember decodes a range with no key but that of the member in slot.
-func (f *fixture) readMember(slot Slot, sources []Shard, offset, length int64) ([]byte, error) {
+func (f *fixture) readMember(slot protocol.Slot, sources []Shard, offset, length int64) ([]byte, error) {
 	stripe := Stripe{Length: f.Length}
 	for _, column := range f.Columns {
 		if column.Slot != slot {

@@ -6,6 +6,7 @@ import (
 	"crypto/cipher"
 	"testing"
 
+	"custody/internal/protocol"
 	"custody/test/testassert"
 )
 
@@ -28,7 +29,7 @@ func invertElement(value byte) (inverse byte) {
 // Stored parity must decode in every later release, whatever a later version of the library takes for a Cauchy matrix.
 // This test computes the format of the package comment independently.
 func TestShardsHaveTheDocumentedFormat(t *testing.T) {
-	for columnCount := MinColumnCount; columnCount <= MaxColumnCount; columnCount++ {
+	for columnCount := protocol.MinColumnCount; columnCount <= protocol.MaxColumnCount; columnCount++ {
 		f := newFixture(t, 11, []int{1100, 1, 17, 64, 1099, 300, 512, 1024}[:columnCount]...)
 		var columns [][]byte
 		for _, column := range f.Columns {

@@ -18,7 +18,7 @@ import (
 var unevenSizes = []int{2*blockSize + 17, 1, 15, 16, blockSize - 1, blockSize, blockSize + 1, 2 * blockSize}
 
 func TestAnySourcesDeriveEveryOtherShard(t *testing.T) {
-	for memberCount := 1; memberCount <= MaxColumnCount; memberCount++ {
+	for memberCount := 1; memberCount <= protocol.MaxColumnCount; memberCount++ {
 		f := newFixture(t, byte(memberCount), unevenSizes[:memberCount]...)
 		for range 30 {
 			sources, others := f.chooseSources()
@@ -29,12 +29,12 @@ func TestAnySourcesDeriveEveryOtherShard(t *testing.T) {
 
 func TestEveryLossOfEightSlotsIsDecodable(t *testing.T) {
 	f := newFixture(t, 1, 70, 69, 68, 67, 66, 65, 64, 63)
-	for survivors := range uint(1) << SlotCount {
-		if bits.OnesCount(survivors) != MaxColumnCount {
+	for survivors := range uint(1) << protocol.SlotCount {
+		if bits.OnesCount(survivors) != protocol.MaxColumnCount {
 			continue
 		}
 		var sources, lost []Shard
-		for slot := range Slot(SlotCount) {
+		for slot := range protocol.Slot(protocol.SlotCount) {
 			if shard := (Shard{slot, f.sealed[slot] == nil}); survivors>>slot&1 == 1 {
 				sources = append(sources, shard)
 			} else {
@@ -46,9 +46,9 @@ func TestEveryLossOfEightSlotsIsDecodable(t *testing.T) {
 }
 
 func TestColumnPaddingIgnoresTheContentsOfTheBuffer(t *testing.T) {
-	key, sealed := &MemberKey{1}, []byte("sealed")
+	key, sealed := &protocol.MemberKey{1}, []byte("sealed")
 	expected := append(slices.Clone(sealed), make([]byte, 94)...)
-	key.newKeystream(0).XORKeyStream(expected, expected)
+	newKeystream(key, 0).XORKeyStream(expected, expected)
 	for offset := range int64(len(expected)) {
 		buffer := bytes.Repeat([]byte{0xff}, len(expected)-int(offset))
 		reader := NewColumnReader(key, iotest.OneByteReader(bytes.NewReader(sealed[min(offset, 6):])), 6, offset, int64(len(buffer)))
@@ -61,13 +61,13 @@ func TestColumnPaddingIgnoresTheContentsOfTheBuffer(t *testing.T) {
 
 func TestTruncatedCopyYieldsNoColumn(t *testing.T) {
 	for _, size := range []int{0, 9} {
-		_, err := io.ReadAll(NewColumnReader(&MemberKey{}, bytes.NewReader(make([]byte, size)), 10, 0, 20))
+		_, err := io.ReadAll(NewColumnReader(&protocol.MemberKey{}, bytes.NewReader(make([]byte, size)), 10, 0, 20))
 		testassert.RequireErrorIs(t, err, io.ErrUnexpectedEOF)
 	}
 }
 
 func TestMemberReaderDecodesAnyRangeWithOneKey(t *testing.T) {
-	for _, memberCount := range []int{1, 5, MaxColumnCount} {
+	for _, memberCount := range []int{1, 5, protocol.MaxColumnCount} {
 		f := newFixture(t, 2, unevenSizes[:memberCount]...)
 		for _, shard := range f.listShards()[:memberCount] {
 			sealed := f.sealed[shard.Slot]
@@ -94,7 +94,7 @@ func TestDeletedMemberStillPermitsFillsAndRebuilds(t *testing.T) {
 		sources, others := f.chooseSources()
 		f.expectDerivation(t, sources, others)
 	}
-	_, err := f.deriveShards(listParityRows()[:MaxColumnCount], []Shard{{Slot: f.Columns[0].Slot}})
+	_, err := f.deriveShards(listParityRows()[:protocol.MaxColumnCount], []Shard{{Slot: f.Columns[0].Slot}})
 	testassert.RequireErrorText(t, err, "has no key")
 }
 
@@ -159,7 +159,7 @@ func TestDeriveNamesTheWrongSource(t *testing.T) {
 // A parity object of another encoding has a valid digest of its own.
 func TestDeriveFindsRecordedParityOfOtherColumns(t *testing.T) {
 	f, other := newFixture(t, 6, unevenSizes...), newFixture(t, 7, unevenSizes...)
-	stale, columns := Shard{3, true}, f.listShards()[:MaxColumnCount]
+	stale, columns := Shard{3, true}, f.listShards()[:protocol.MaxColumnCount]
 	f.shards[stale], f.ParityDigests[stale.Slot] = other.shards[stale], other.ParityDigests[stale.Slot]
 	for name, shards := range map[string][2][]Shard{
 		"as a source without outputs": {append(slices.Clone(columns[1:]), stale), nil},
@@ -174,7 +174,7 @@ func TestDeriveFindsRecordedParityOfOtherColumns(t *testing.T) {
 
 func TestMemberReaderWithholdsTheEndOfAWrongMember(t *testing.T) {
 	f := newFixture(t, 8, unevenSizes[0])
-	slot, sources := f.listShards()[0].Slot, listParityRows()[:MinColumnCount]
+	slot, sources := f.listShards()[0].Slot, listParityRows()[:protocol.MinColumnCount]
 	f.shards[sources[2]][0] ^= 1
 	decoded, err := f.readMember(slot, sources, 0, f.Length)
 	testassert.RequireCode(t, err, protocol.CodeCorrupt)
@@ -200,24 +200,27 @@ func TestDeriveReportsAFailedOutput(t *testing.T) {
 
 func TestInvalidArgumentsAreRefused(t *testing.T) {
 	for expected, alter := range map[string]func(f *fixture, sources, targets []Shard) []Shard{
-		"has 3 columns":     func(f *fixture, sources, _ []Shard) []Shard { f.Columns = f.Columns[:3]; return sources },
-		"has length 0":      func(f *fixture, sources, _ []Shard) []Shard { f.Length = 0; return sources },
-		"ascending slots":   func(f *fixture, sources, _ []Shard) []Shard { slices.Reverse(f.Columns); return sources },
-		"has size 101":      func(f *fixture, sources, _ []Shard) []Shard { f.Columns[0].Size = 101; return sources },
-		"are 3 sources":     func(_ *fixture, sources, _ []Shard) []Shard { return sources[:3] },
-		"a source twice":    func(_ *fixture, sources, _ []Shard) []Shard { sources[1] = sources[0]; return sources },
-		"no recorded":       func(f *fixture, sources, _ []Shard) []Shard { delete(f.ParityDigests, 0); return sources },
-		"no parity row 16":  func(_ *fixture, sources, targets []Shard) []Shard { targets[0].Slot = SlotCount; return sources },
+		"has 3 columns":   func(f *fixture, sources, _ []Shard) []Shard { f.Columns = f.Columns[:3]; return sources },
+		"has length 0":    func(f *fixture, sources, _ []Shard) []Shard { f.Length = 0; return sources },
+		"ascending slots": func(f *fixture, sources, _ []Shard) []Shard { slices.Reverse(f.Columns); return sources },
+		"has size 101":    func(f *fixture, sources, _ []Shard) []Shard { f.Columns[0].Size = 101; return sources },
+		"are 3 sources":   func(_ *fixture, sources, _ []Shard) []Shard { return sources[:3] },
+		"a source twice":  func(_ *fixture, sources, _ []Shard) []Shard { sources[1] = sources[0]; return sources },
+		"no recorded":     func(f *fixture, sources, _ []Shard) []Shard { delete(f.ParityDigests, 0); return sources },
+		"no parity row 16": func(_ *fixture, sources, targets []Shard) []Shard {
+			targets[0].Slot = protocol.SlotCount
+			return sources
+		},
 		"has no column 200": func(_ *fixture, sources, targets []Shard) []Shard { targets[0] = Shard{Slot: 200}; return sources },
 	} {
 		f, targets := newFixture(t, 10, 100, 100, 100, 100), []Shard{{9, true}}
-		_, err := f.deriveShards(alter(f, listParityRows()[:MinColumnCount], targets), targets)
+		_, err := f.deriveShards(alter(f, listParityRows()[:protocol.MinColumnCount], targets), targets)
 		testassert.RequireErrorText(t, err, expected)
 		testassert.RequireCode(t, err, protocol.CodeInvalid)
 	}
 	f := newFixture(t, 10, 100)
 	for _, bounds := range [][2]int64{{0, 101}, {100, 1}, {101, 0}, {1, -1}} {
-		_, err := f.readMember(f.listShards()[0].Slot, listParityRows()[:MinColumnCount], bounds[0], bounds[1])
+		_, err := f.readMember(f.listShards()[0].Slot, listParityRows()[:protocol.MinColumnCount], bounds[0], bounds[1])
 		testassert.RequireCode(t, err, protocol.CodeInvalid)
 	}
 }
@@ -226,11 +229,11 @@ func TestInvalidArgumentsAreRefused(t *testing.T) {
 func BenchmarkEncode(b *testing.B) {
 	runForSizes(b, func(b *testing.B, f *fixture) {
 		var outputs []Output
-		for _, row := range listParityRows()[:SlotCount-MaxColumnCount] {
+		for _, row := range listParityRows()[:protocol.SlotCount-protocol.MaxColumnCount] {
 			outputs = append(outputs, Output{row, io.Discard})
 		}
-		b.SetBytes(f.Length * MaxColumnCount)
-		for columns := f.listShards()[:MaxColumnCount]; b.Loop(); {
+		b.SetBytes(f.Length * protocol.MaxColumnCount)
+		for columns := f.listShards()[:protocol.MaxColumnCount]; b.Loop(); {
 			testassert.RequireValue(Derive(&f.Stripe, f.openSources(columns, 0), outputs))
 		}
 	})
@@ -239,7 +242,7 @@ func BenchmarkEncode(b *testing.B) {
 func BenchmarkDecodeMember(b *testing.B) {
 	runForSizes(b, func(b *testing.B, f *fixture) {
 		b.SetBytes(f.Length)
-		for sources := f.listShards()[1 : 1+MaxColumnCount]; b.Loop(); {
+		for sources := f.listShards()[1 : 1+protocol.MaxColumnCount]; b.Loop(); {
 			reader := testassert.RequireValue(NewMemberReader(&f.Stripe, f.Columns[0].Slot, f.openSources(sources, 0), 0, f.Length))
 			testassert.RequireValue(io.Copy(io.Discard, reader))
 		}
@@ -248,6 +251,6 @@ func BenchmarkDecodeMember(b *testing.B) {
 
 func runForSizes(b *testing.B, run func(*testing.B, *fixture)) {
 	for _, size := range []int{4 << 10, 200_000, 4 << 20} {
-		b.Run(fmt.Sprint(size), func(b *testing.B) { run(b, newFixture(b, 1, slices.Repeat([]int{size}, MaxColumnCount)...)) })
+		b.Run(fmt.Sprint(size), func(b *testing.B) { run(b, newFixture(b, 1, slices.Repeat([]int{size}, protocol.MaxColumnCount)...)) })
 	}
 }

@@ -24,22 +24,9 @@ import (
 	"custody/internal/protocol"
 )
 
-const (
-	// SlotCount is the number of slots of a stripe, one for each placement class.
-	SlotCount = 16
-	// MaxColumnCount leaves half of the slots to parity, so a full stripe survives the loss of any 8 shards.
-	MaxColumnCount = 8
-	// MinColumnCount keeps a parity object from being a copy: decoding a member always needs this many shards.
-	// A stripe with fewer members has filler columns.
-	MinColumnCount = 4
-)
-
-// Slot is a position in a stripe, below SlotCount.
-type Slot uint8
-
 // Shard names the column or the parity row of a slot.
 type Shard struct {
-	Slot     Slot
+	Slot     protocol.Slot
 	IsParity bool
 }
 
@@ -52,16 +39,16 @@ func (s Shard) String() string {
 
 // Column describes the contents of one column.
 type Column struct {
-	Slot Slot
+	Slot protocol.Slot
 	// Key is nil if it has been erased, or if the caller may not read this member. The other fields are then ignored.
-	Key    *MemberKey
+	Key    *protocol.MemberKey
 	Size   int64           // Of the sealed bytes. It is 0 for a filler.
 	Digest protocol.Digest // Of the sealed bytes.
 }
 
 // NewFiller returns a column without a member. Its key must be erased once the stripe's first parity has committed.
 // Until then the key makes each attempt produce the same parity, so that rows of two attempts never disagree.
-func NewFiller(slot Slot, key *MemberKey) Column {
+func NewFiller(slot protocol.Slot, key *protocol.MemberKey) Column {
 	return Column{Slot: slot, Key: key, Digest: sha256.Sum256(nil)}
 }
 
@@ -72,19 +59,19 @@ type Stripe struct {
 	Length  int64    // Of each shard, in bytes.
 	Columns []Column // In ascending slot order.
 	// ParityDigests has the digest of each parity row that has been computed before.
-	ParityDigests map[Slot]protocol.Digest
+	ParityDigests map[protocol.Slot]protocol.Digest
 }
 
 func (s *Stripe) validateLayout() error {
-	if count := len(s.Columns); count < MinColumnCount || count > MaxColumnCount {
-		return newInvalidError("the stripe has %d columns, expected %d to %d", count, MinColumnCount, MaxColumnCount)
+	if count := len(s.Columns); count < protocol.MinColumnCount || count > protocol.MaxColumnCount {
+		return newInvalidError("the stripe has %d columns, expected %d to %d", count, protocol.MinColumnCount, protocol.MaxColumnCount)
 	}
 	if s.Length <= 0 || s.Length > protocol.MaxObjectSize {
 		return newInvalidError("the stripe has length %d, expected 1 to %d", s.Length, protocol.MaxObjectSize)
 	}
 	for index, column := range s.Columns {
-		if column.Slot >= SlotCount || index > 0 && column.Slot <= s.Columns[index-1].Slot {
-			return newInvalidError("column index %d has slot %d, expected ascending slots below %d", index, column.Slot, SlotCount)
+		if column.Slot >= protocol.SlotCount || index > 0 && column.Slot <= s.Columns[index-1].Slot {
+			return newInvalidError("column index %d has slot %d, expected ascending slots below %d", index, column.Slot, protocol.SlotCount)
 		}
 		if column.Key != nil && (column.Size < 0 || column.Size > s.Length) {
 			return newInvalidError("column %d has size %d, expected 0 to the stripe's length of %d", column.Slot, column.Size, s.Length)
@@ -95,7 +82,7 @@ func (s *Stripe) validateLayout() error {
 
 // findRow returns the index of shard in the code's matrix, whose columns precede its parity rows.
 func (s *Stripe) findRow(shard Shard) (int, error) {
-	if shard.IsParity && shard.Slot < SlotCount {
+	if shard.IsParity && shard.Slot < protocol.SlotCount {
 		return len(s.Columns) + int(shard.Slot), nil
 	}
 	index := slices.IndexFunc(s.Columns, func(column Column) bool { return column.Slot == shard.Slot })
@@ -106,7 +93,7 @@ func (s *Stripe) findRow(shard Shard) (int, error) {
 }
 
 // findKeyedColumn returns the column of slot, which must have its key.
-func (s *Stripe) findKeyedColumn(slot Slot) (Column, error) {
+func (s *Stripe) findKeyedColumn(slot protocol.Slot) (Column, error) {
 	index, err := s.findRow(Shard{Slot: slot})
 	if err != nil {
 		return Column{}, err

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"custody/internal/protocol"
+
 	"github.com/klauspost/reedsolomon"
 )
 
@@ -22,9 +24,9 @@ type Source struct {
 var libraryOptions = []reedsolomon.Option{reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false)}
 
 // getCodes returns the code for each number of columns.
-var getCodes = sync.OnceValue(func() (codes [MaxColumnCount + 1]reedsolomon.Encoder) {
-	for count := MinColumnCount; count <= MaxColumnCount; count++ {
-		code, err := reedsolomon.New(count, SlotCount, append(slices.Clip(libraryOptions), reedsolomon.WithCauchyMatrix())...)
+var getCodes = sync.OnceValue(func() (codes [protocol.MaxColumnCount + 1]reedsolomon.Encoder) {
+	for count := protocol.MinColumnCount; count <= protocol.MaxColumnCount; count++ {
+		code, err := reedsolomon.New(count, protocol.SlotCount, append(slices.Clip(libraryOptions), reedsolomon.WithCauchyMatrix())...)
 		if err != nil {
 			panic(err) // The arguments are constants.
 		}
@@ -60,7 +62,7 @@ func computeCoefficients(stripe *Stripe, sources []Source, targets []Shard) ([][
 	if len(sources) != columnCount {
 		return nil, newInvalidError("there are %d sources, expected one for each of the stripe's %d columns", len(sources), columnCount)
 	}
-	rows := make([][]byte, columnCount+SlotCount)
+	rows := make([][]byte, columnCount+protocol.SlotCount)
 	for index, source := range sources {
 		row, err := stripe.findRow(source.Shard)
 		if err != nil {

@@ -10,8 +10,9 @@ const (
 	PurposeRotation Purpose = iota
 	PurposeEvacuation
 	PurposeStore
-	PurposeBacklog // A rotation that is late by more than half an epoch.
-	PurposeSalvage // From a revoked peer, or a rescue that no other peer accepts. Its receiver may be a witness of the group.
+	PurposeBacklog    // A rotation that is late by more than half an epoch.
+	PurposeSalvage    // From a revoked peer, or a rescue that no other peer accepts. Its receiver may be a witness of the group.
+	PurposeDerivation // The receiver computes the objects from the other shards of their stripes. Only the leader offers it.
 )
 
 // Offer asks a peer to reserve capacity for a handoff. The reply is LoadReport or an Error.
@@ -33,6 +34,8 @@ type Offer struct {
 	// IsWithdrawn ends the reservation of an accepted offer for ByteCount bytes. ObjectCount is then zero.
 	IsWithdrawn   bool
 	FairByteCount int64 // Unused.
+	// Kind is that of the offered objects. A derivation has KindDocument if it rebuilds one.
+	Kind ObjectKind
 }
 
 // ShareLimit makes a peer decline an Offer after which it would exceed either field. Zero means no limit.

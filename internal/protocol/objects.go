@@ -64,6 +64,9 @@ type Record struct {
 	History   [HistoryLength]EpochRecord
 	HeldSince Timestamp // The last change of holder.
 	Damage    Code      // CodeOK, CodeMissing, CodeCorrupt or CodeUnrecovered.
+	// The following fields are set only in the replies to GetRecord, GetStripes and ListRecords.
+	IsProtected bool // The version has ProtectionComplete.
+	IsDecodable bool // A stripe has enough other shards that are not known to be unavailable.
 }
 
 // GetHolder returns the recognized holder.

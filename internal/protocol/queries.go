@@ -89,6 +89,8 @@ type ListRecords struct {
 	ListsKept bool
 	// MaxHoldDuration, if positive, asks for RecordPage.OverdueIndexes.
 	MaxHoldDuration time.Duration
+	// IncludesParity also lists the parity objects, unless Prefix is set.
+	IncludesParity bool
 }
 
 // NewMajorityProbe returns the cheapest query that needs a witness majority: a listing from the highest object ID.
@@ -284,6 +286,7 @@ type GroupStatus struct {
 	KeptHolders          []PeerID      // With IncludeHolders, the holder of each kept version. Holders lists it too, without counting that version.
 	Format               FormatVersion // Of the ledger.
 	DisputeHolders       []PeerID      // The holder of each of LedgerSnapshot.Disputes.
+	Parity               ParityStatus
 }
 
 // HolderLoad counts one holder's objects in one group.
@@ -296,6 +299,13 @@ type HolderLoad struct {
 	Domain       string // Of an absent holder, if the leader has it and the caller is an administrator.
 	// UnchangedOverdueCount is the part of OverdueCount that is undamaged and was not overwritten on this holder.
 	UnchangedOverdueCount int64
+	// The other counts omit parity objects.
+	ParityCount     int64
+	ParityByteCount int64
+	// UndecodableCount is the part of ObjectCount that could not be decoded without this holder and the unavailable ones.
+	UndecodableCount int64
+	// RebuiltCount is the number of documents that were rebuilt elsewhere, and whose wipe this holder has not confirmed.
+	RebuiltCount int64
 }
 
 // TransferStatus describes a pending transfer.

@@ -9,13 +9,13 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"custody/internal/parity"
+	"custody/internal/protocol"
 )
 
 const (
-	slotCount = parity.SlotCount
+	slotCount = protocol.SlotCount
 	// spareCount is the number of slots that a full stripe can lose.
-	spareCount   = parity.SlotCount - parity.MaxColumnCount
+	spareCount   = protocol.SlotCount - protocol.MaxColumnCount
 	hoursPerYear = 8760
 )
 

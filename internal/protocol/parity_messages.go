@@ -1,0 +1,201 @@
+package protocol
+
+import "time"
+
+// parityRegistrations uses kinds 173 to 184, 187 to 189, and 192 to 204.
+var parityRegistrations = []registration{
+	register[PrepareDerivation](173, noRoles).since(FormatVersioned),
+	register[RemoveParity](174, noRoles).since(FormatVersioned),
+	register[MarkHolders](175, noRoles).since(FormatVersioned),
+	register[StartDerivation](176, RolePeer).since(FormatVersioned),
+	register[GetDerivation](177, RolePeer).since(FormatVersioned),
+	register[Derivation](178, noRoles).since(FormatVersioned),
+	register[ColumnRequest](179, allRoles).since(FormatVersioned),
+	register[ColumnHeader](180, noRoles).since(FormatVersioned),
+	register[ConfirmColumns](181, RolePeer).since(FormatVersioned),
+	register[ColumnGrants](182, noRoles).since(FormatVersioned),
+	register[GetStripes](183, readerRoles).since(FormatVersioned),
+	register[ObjectStripes](184, noRoles).since(FormatVersioned),
+	register[ReportSources](187, allRoles).since(FormatVersioned),
+	register[AwaitProtection](188, storeRoles).since(FormatVersioned),
+	register[Protection](189, noRoles).since(FormatVersioned),
+}
+
+// PrepareDerivation opens a transfer without a sender, whose receiver computes the objects from other shards.
+// Only the leader proposes it. The reply is Prepared, with one code for each stripe. Commit or Abort ends it.
+type PrepareDerivation struct {
+	Encoder PeerID
+	// GroupCount is that of the archive, which the IDs of the parity objects need.
+	GroupCount int
+	Stripes    []StripePlan // Their outputs are within MaxBatchCount.
+}
+
+// StripePlan is the work on one stripe.
+type StripePlan struct {
+	ID StripeID
+	// Columns, in ascending slot order, creates the stripe. It is empty for one that exists.
+	Columns []ColumnPlan
+	// ParitySlots get a parity object, which replaces any recorded one. A new stripe uses these slots and those of its members.
+	ParitySlots SlotSet
+	// RebuiltSlots have the members whose recorded copy is replaced.
+	RebuiltSlots SlotSet
+}
+
+// RemoveParity ends stripes, and parity objects beside a member that has returned. Only the leader proposes it. The reply is Done.
+// The ledger skips a stripe that still protects a member, unless IsParityOff is set.
+type RemoveParity struct {
+	Stripes     []StripeID
+	Objects     []ObjectID
+	IsParityOff bool
+}
+
+// MarkHolders records which holders are missing, so that a later leader continues to count. Only the leader proposes it. The reply is Done.
+type MarkHolders struct {
+	Missing  []PeerID
+	Returned []PeerID
+	// Elapsed is added to the duration of each holder that was already missing. One leader has measured it on its own clock.
+	Elapsed time.Duration
+}
+
+func (*PrepareDerivation) markCommand() {}
+func (*RemoveParity) markCommand()      {}
+func (*MarkHolders) markCommand()       {}
+
+// StartDerivation tells the encoder that a transfer is prepared. It is only a hint, which GetDerivation confirms. The reply is Done.
+type StartDerivation struct {
+	Group    GroupID
+	Transfer TransferID
+}
+
+// GetDerivation returns the Derivation of a pending transfer to its encoder, after a ReadIndex round. An ended one has CodeSuperseded.
+type GetDerivation struct {
+	Transfer TransferID
+}
+
+// Derivation has the outputs that may still commit, with the current holders of their sources and every member key.
+type Derivation struct {
+	History TimelineID // Of the command that prepared the transfer.
+	Jobs    []DerivationJob
+}
+
+// DerivationJob is the work on one stripe.
+type DerivationJob struct {
+	Stripe StripeLayout
+	// Outputs are the labels of the new copies. The digest is zero for a parity row that no record has.
+	Outputs []Label
+}
+
+// ColumnRef names a shard: a member of Stripe, or one of its parity objects.
+type ColumnRef struct {
+	Stripe StripeID
+	Object ObjectID
+}
+
+// ColumnRequest opens reads of shards on a data connection. Each of Columns gets, in order, an Error,
+// or a ColumnHeader and its bytes. A member is sent as its column, and never as its sealed bytes.
+type ColumnRequest struct {
+	Group    GroupID
+	Transfer TransferID  // The derivation of a peer. It is zero for a client.
+	Columns  []ColumnRef // At most MaxBatchCount.
+	Offset   int64       // Within each shard; clamped to its length.
+	Length   int64       // Negative means to the end; clamped likewise.
+}
+
+// ColumnHeader names the majority-confirmed holder of a shard. If that is the answering peer, Length bytes follow.
+type ColumnHeader struct {
+	Holder   PeerID
+	Length   int64
+	Contacts []PeerRecord // As in GroupResponse.
+}
+
+// ConfirmColumns asks, for one ColumnRequest, which shards the caller may send. The reply is ColumnGrants, after a ReadIndex round.
+// A peer as Requester gets only the shards of the stripes of Transfer, and only while it is the encoder of that pending transfer.
+type ConfirmColumns struct {
+	Requester Caller
+	Transfer  TransferID
+	Columns   []ColumnRef
+}
+
+// ColumnGrants has one element for each requested shard.
+type ColumnGrants struct {
+	Grants []ColumnGrant
+}
+
+// ColumnGrant is the state of one shard. Its other fields are zero unless Code is CodeOK.
+type ColumnGrant struct {
+	Code         Code
+	Holder       PeerID
+	Copy         CopyRef
+	StripeLength int64
+	Key          MemberKey // Only for a member whose recorded holder is the caller.
+}
+
+// GetStripes returns ObjectStripes after a ReadIndex round, or refuses as GetRecord does.
+type GetStripes struct {
+	Object ObjectID
+}
+
+// ObjectStripes has a record and the stripes of its version, the newest first. Each has only that member's key.
+type ObjectStripes struct {
+	Record  Record
+	Stripes []StripeLayout
+}
+
+// ReportSources tells the leader what has gone wrong in a decoding. It is a hint, which the leader checks. The reply is Done.
+type ReportSources struct {
+	FailedHolders []PeerID
+	// WrongStripes have intact shards that decode to a wrong digest.
+	WrongStripes []StripeID
+}
+
+// AwaitProtection asks for the Protection of stored versions, and makes the leader stripe them without waiting for further stores.
+type AwaitProtection struct {
+	Versions []CopyRef // Without transfers. At most MaxCopyRefCount.
+}
+
+// ProtectionState tells whether a version survives the loss of its holder.
+type ProtectionState uint8
+
+// The states.
+const (
+	ProtectionPending  ProtectionState = iota // It is in no stripe whose parity has been complete and dispersed.
+	ProtectionComplete                        // It is in such a stripe.
+	ProtectionReplaced                        // It was deleted or overwritten.
+	ProtectionStranded                        // It is pending, and its copy is damaged, or its holder is revoked or missing.
+)
+
+// ParityObstacle is the reason why a group protects no further document.
+type ParityObstacle uint8
+
+// The obstacles.
+const (
+	ObstacleNone        ParityObstacle = iota
+	ObstacleOff                        // The setting is off.
+	ObstacleFormat                     // The group awaits 'custody upgrade finalize'.
+	ObstacleTooFewPeers                // The eligible holders cannot survive the loss of one of them.
+	ObstacleNoSpace                    // The encoders refuse new parity for lack of storage.
+)
+
+// Protection is the reply to AwaitProtection, after a ReadIndex round.
+type Protection struct {
+	States   []ProtectionState
+	Obstacle ParityObstacle
+}
+
+// ParityStatus summarizes the stripes of one group.
+type ParityStatus struct {
+	StripeCount int64
+	ObjectCount int64 // Of parity objects, which no other count of a GroupStatus includes.
+	ByteCount   int64
+	// UnprotectedCount is the number of documents that have ProtectionPending or ProtectionStranded.
+	UnprotectedCount int64
+	// DegradedStripeCount is the number of stripes that are due for repair.
+	DegradedStripeCount int64
+	// UndecodableCount is the number of documents that have neither an available copy nor enough available shards.
+	UndecodableCount int64
+	// ToleratedLossCount is the largest number of further holders whose loss, in the worst case, leaves every protected document readable.
+	ToleratedLossCount int
+	RebuiltCount       uint64 // Of documents. Cumulative.
+	DerivedByteCount   uint64 // The bytes that committed derivations have read. Cumulative.
+	Obstacle           ParityObstacle
+}

@@ -1,0 +1,135 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"math/bits"
+)
+
+const (
+	// SlotCount is the number of slots of a stripe, and of placement classes.
+	SlotCount = 16
+	// MinColumnCount keeps a parity object from being a copy: decoding a member always needs this many shards.
+	// A stripe with fewer members has filler columns.
+	MinColumnCount = 4
+	// MaxColumnCount leaves half of the slots to parity.
+	MaxColumnCount = 8
+	// SpareShardCount is the number of shards that a complete stripe has beyond its columns. It survives the loss of any so many.
+	SpareShardCount = SlotCount - MaxColumnCount
+)
+
+// Slot is a position in a stripe, below SlotCount. It is also the placement class of the objects that fill that position.
+type Slot uint8
+
+// SlotSet is a bit set of slots.
+type SlotSet uint16
+
+// HasSlot reports whether slot is in the set.
+func (s SlotSet) HasSlot(slot Slot) bool { return s>>slot&1 != 0 }
+
+// AddSlot puts slot into the set.
+func (s *SlotSet) AddSlot(slot Slot) { *s |= 1 << slot }
+
+// CountSlots returns the size of the set.
+func (s SlotSet) CountSlots() int { return bits.OnesCount16(uint16(s)) }
+
+// IterateSlots yields the slots of the set in ascending order.
+func (s SlotSet) IterateSlots() iter.Seq[Slot] {
+	return func(yield func(Slot) bool) {
+		for rest := uint16(s); rest != 0 && yield(Slot(bits.TrailingZeros16(rest))); rest &= rest - 1 {
+		}
+	}
+}
+
+// StripeID identifies a stripe within its group, from 1 to MaxStripeID. The leader draws it at random,
+// so that neither a recovery nor a rollback of the log can give one ID to two encodings.
+type StripeID uint64
+
+// MaxStripeID is the highest value that fits in the ID of a parity object.
+const MaxStripeID StripeID = 1<<52 - 1
+
+func (id StripeID) String() string { return fmt.Sprintf("%013x", uint64(id)) }
+
+// MemberKey encrypts one column. It must be random, and must encrypt no other contents, because the counter always starts at 0.
+// The zero value stands for a key that is erased or withheld.
+type MemberKey [32]byte
+
+// ObjectKind tells what an object contains. It follows from the ID, so a label on a disk shows it without the ledger.
+type ObjectKind uint8
+
+// The kinds.
+const (
+	KindDocument ObjectKind = iota
+	KindParity
+)
+
+var objectKindNames = map[ObjectKind]string{KindDocument: "document", KindParity: "parity"}
+
+func (k ObjectKind) String() string { return getEnumName(objectKindNames, k) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k ObjectKind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// parityMarker is in bytes 2 to 8 of the ID of a parity object. Bytes 0 and 1 select the group, and the rest has the stripe and the slot.
+// The keyed hash of a name has these 56 bits once in 7e8 archives of 100 million documents, and the ledger refuses to store that name.
+const parityMarker = "\x00parity"
+
+const _ = uint(1<<16/MaxGroupCount - 2) // It fails to compile unless every group has a whole value of the first 2 bytes.
+
+// NewParityID returns the ID of the parity object in one slot of a stripe.
+func NewParityID(group GroupID, groupCount int, stripe StripeID, slot Slot) (id ObjectID) {
+	binary.BigEndian.PutUint64(id[8:], uint64(stripe)*SlotCount+uint64(slot))
+	copy(id[2:], parityMarker)
+	binary.BigEndian.PutUint16(id[:], uint16((int(group)<<16+groupCount-1)/groupCount))
+	return id
+}
+
+// GetKind returns the kind of the object.
+func (id ObjectID) GetKind() ObjectKind {
+	if string(id[2:2+len(parityMarker)]) == parityMarker {
+		return KindParity
+	}
+	return KindDocument
+}
+
+// IsParity reports whether the object has KindParity.
+func (id ObjectID) IsParity() bool { return id.GetKind() == KindParity }
+
+// GetSlot returns the object's placement class, which is also its slot in any stripe.
+func (id ObjectID) GetSlot() Slot { return Slot(id[len(id)-1] % SlotCount) }
+
+// GetStripe returns the stripe of a parity object.
+func (id ObjectID) GetStripe() StripeID {
+	return StripeID(binary.BigEndian.Uint64(id[8:])/SlotCount) & MaxStripeID
+}
+
+// IsOnEncoder reports whether the label belongs to a parity object that has not moved since it was computed.
+// Each computation creates a new version, and the rows of one computation share a disk.
+func (l Label) IsOnEncoder() bool { return l.Object.IsParity() && l.Version == Version(l.Transfer) }
+
+// StripeLayout is what a party needs to read from a stripe, and to compute its shards.
+type StripeLayout struct {
+	ID          StripeID
+	Length      int64   // Of each shard, in bytes.
+	ColumnSlots SlotSet // Includes the fillers and the members that were deleted.
+	Shards      []ShardLocation
+	Fillers     []ColumnPlan // Empty once the first parity has committed.
+}
+
+// ShardLocation is the recorded copy of a live member or of a parity object. A slot can have both.
+type ShardLocation struct {
+	Label  Label
+	Holder PeerID
+	Key    MemberKey // Zero for parity, and for a member that the caller may not decode.
+	// IsUnavailable is a hint: the copy is damaged, or its holder is revoked, absent or missing.
+	IsUnavailable bool
+}
+
+// ColumnPlan defines one column of a new stripe.
+type ColumnPlan struct {
+	Slot    Slot
+	Object  ObjectID // Zero for a filler.
+	Version Version  // Zero for a filler.
+	Key     MemberKey
+}
