@@ -35,7 +35,9 @@ func fillFields(value reflect.Value, counter *uint8) {
 	switch value.Kind() {
 	case reflect.Struct:
 		for index := range value.NumField() {
-			fillFields(value.Field(index), counter)
+			if value.Type().Field(index).Tag.Get("msg") != "-" { // No encoding has such a field.
+				fillFields(value.Field(index), counter)
+			}
 		}
 	case reflect.Slice:
 		value.Set(reflect.MakeSlice(value.Type(), 1, 1))
