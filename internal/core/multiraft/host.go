@@ -51,6 +51,7 @@ type Host struct {
 	sentRounds         []*idleRound                      // Unanswered, oldest first.
 	monitored          map[protocol.GroupID]watermarkSet // Watermarks of groups without a local replica.
 	monitoredByMembers map[protocol.GroupID]watermarkSet // Those that a listed member has reported.
+	removalPolls       removalPollQueue
 	isStopping         bool
 
 	beginLeadership    func(*Leader) LeaderObserver

@@ -36,15 +36,20 @@ type pollRound struct {
 
 func newPoller(replica *Replica) *poller {
 	p := &poller{replica: replica, reactor: replica.host.reactor}
-	p.timer = p.reactor.NewTimer(p.startRound)
+	p.timer = p.reactor.NewTimer(func() { replica.host.removalPolls.admitRound(p) })
 	return p
 }
 
 // beginRestartCheck keeps a restored replica out of Raft until a poll admits it.
 func (p *poller) beginRestartCheck() { p.scheduleRound(0) }
 
+func (p *poller) mayStartRound() bool {
+	r := p.replica
+	return p.round == nil && !r.isDeleted && !r.isSuperseded && !r.host.isRevoked()
+}
+
 func (p *poller) scheduleRound(delay time.Duration) {
-	if r := p.replica; p.round == nil && !r.isDeleted && !r.isSuperseded && !r.host.isRevoked() {
+	if p.mayStartRound() {
 		p.timer.RunWithin(p.reactor.AddJitter(delay))
 	}
 }
@@ -156,6 +161,7 @@ func (p *poller) evaluateRound(round *pollRound) {
 		return
 	}
 	p.round = nil
+	p.reactor.Defer(r.host.removalPolls.startRounds)
 	switch decision.Action {
 	case restart.ActionDelete:
 		r.host.deleteReplica(r)
