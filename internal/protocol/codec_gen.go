@@ -2042,6 +2042,96 @@ func (z *Commit) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CommitPoint) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Command.Position))
+	o = msgp.AppendUint32(o, uint32(z.Command.History))
+	o = msgp.AppendUint64(o, z.Term)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CommitPoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Command")
+			return
+		}
+		for zb0002 > 0 {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Command", "Position")
+					return
+				}
+				z.Command.Position = Position(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Command", "History")
+					return
+				}
+				z.Command.History = TimelineID(zb0004)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CommitPoint) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *CompareDirectory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -7707,8 +7797,8 @@ func (z *Label) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 41
-	o = append(o, 0xdc, 0x0, 0x29)
+	// array header, size 42
+	o = append(o, 0xdc, 0x0, 0x2a)
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -7869,6 +7959,11 @@ func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Disputes", za0020)
 			return
 		}
+	}
+	o, err = z.Monitors.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Monitors")
+		return
 	}
 	return
 }
@@ -8543,6 +8638,14 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Monitors.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Monitors")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8613,6 +8716,7 @@ func (z *LedgerSnapshot) Msgsize() (s int) {
 	for za0020 := range z.Disputes {
 		s += z.Disputes[za0020].Msgsize()
 	}
+	s += z.Monitors.Msgsize()
 	return
 }
 
@@ -9999,6 +10103,206 @@ func (z *MergeSurvivor) Msgsize() (s int) {
 		s += z.HistorySpanEnds[za0010].Msgsize()
 	}
 	s += msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *MonitorRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	o, err = z.Commit.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Commit")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Monitors.Position))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Monitors.Peers)))
+	for za0001 := range z.Monitors.Peers {
+		o = msgp.AppendUint64(o, uint64(z.Monitors.Peers[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MonitorRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Commit.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Commit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Monitors")
+			return
+		}
+		for zb0003 > 0 {
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Monitors", "Position")
+					return
+				}
+				z.Monitors.Position = Position(zb0004)
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Monitors", "Peers")
+				return
+			}
+			if cap(z.Monitors.Peers) >= int(zb0005) {
+				z.Monitors.Peers = (z.Monitors.Peers)[:zb0005]
+			} else {
+				z.Monitors.Peers = make([]PeerID, zb0005)
+			}
+			for za0001 := range z.Monitors.Peers {
+				{
+					var zb0006 uint64
+					zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Monitors", "Peers", za0001)
+						return
+					}
+					z.Monitors.Peers[za0001] = PeerID(zb0006)
+				}
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MonitorRecord) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + z.Commit.Msgsize() + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Monitors.Peers) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *MonitorSet) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
+	for za0001 := range z.Peers {
+		o = msgp.AppendUint64(o, uint64(z.Peers[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MonitorSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
+			z.Position = Position(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Peers")
+			return
+		}
+		if cap(z.Peers) >= int(zb0003) {
+			z.Peers = (z.Peers)[:zb0003]
+		} else {
+			z.Peers = make([]PeerID, zb0003)
+		}
+		for za0001 := range z.Peers {
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Peers", za0001)
+					return
+				}
+				z.Peers[za0001] = PeerID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MonitorSet) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size))
 	return
 }
 
@@ -12126,10 +12430,11 @@ func (z *PollGroups) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z PollReplica) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint32(o, z.WaitingBoot)
+	o = msgp.AppendUint64(o, z.FenceTerm)
 	return
 }
 
@@ -12162,6 +12467,14 @@ func (z *PollReplica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FenceTerm, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FenceTerm")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12176,7 +12489,7 @@ func (z *PollReplica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z PollReplica) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
@@ -15845,8 +16158,8 @@ func (z *ReplicaReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -15894,6 +16207,16 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.AcceptsRollbackEvidence)
 	o = msgp.AppendUint8(o, uint8(z.Format))
 	o = msgp.AppendUint8(o, uint8(z.SupportedFormat))
+	o, err = z.Monitors.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Monitors")
+		return
+	}
+	o, err = z.MonitorRecord.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MonitorRecord")
+		return
+	}
 	return
 }
 
@@ -16145,6 +16468,22 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Monitors.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Monitors")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.MonitorRecord.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MonitorRecord")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16167,7 +16506,7 @@ func (z *ReplicaState) Msgsize() (s int) {
 	for za0003 := range z.MemberWatermarks {
 		s += z.MemberWatermarks[za0003].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + z.Monitors.Msgsize() + z.MonitorRecord.Msgsize()
 	return
 }
 
@@ -17078,6 +17417,80 @@ func (z *SalvageReport) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *SaveMonitorRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Record.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Record")
+		return
+	}
+	o, err = z.Replaced.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Replaced")
+		return
+	}
+	o, err = z.Route.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Route")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SaveMonitorRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Replaced.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Route.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Route")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SaveMonitorRecord) Msgsize() (s int) {
+	s = 1 + z.Record.Msgsize() + z.Replaced.Msgsize() + z.Route.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *SavedGenerations) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -17212,6 +17625,70 @@ func (z *SealedName) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z SealedName) Msgsize() (s int) {
 	s = msgp.BytesPrefixSize + len([]byte(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SetMonitors) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
+	for za0001 := range z.Peers {
+		o = msgp.AppendUint64(o, uint64(z.Peers[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SetMonitors) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Peers")
+			return
+		}
+		if cap(z.Peers) >= int(zb0002) {
+			z.Peers = (z.Peers)[:zb0002]
+		} else {
+			z.Peers = make([]PeerID, zb0002)
+		}
+		for za0001 := range z.Peers {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Peers", za0001)
+					return
+				}
+				z.Peers[za0001] = PeerID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SetMonitors) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size))
 	return
 }
 
@@ -19780,13 +20257,21 @@ func (z *WitnessCounters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WitnessRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Writes)))
 	for za0001 := range z.Writes {
 		o, err = z.Writes[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Writes", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.MonitorRecords)))
+	for za0002 := range z.MonitorRecords {
+		o, err = z.MonitorRecords[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "MonitorRecords", za0002)
 			return
 		}
 	}
@@ -19823,6 +20308,27 @@ func (z *WitnessRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MonitorRecords")
+			return
+		}
+		if cap(z.MonitorRecords) >= int(zb0003) {
+			z.MonitorRecords = (z.MonitorRecords)[:zb0003]
+		} else {
+			z.MonitorRecords = make([]MonitorRecord, zb0003)
+		}
+		for za0002 := range z.MonitorRecords {
+			bts, err = z.MonitorRecords[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MonitorRecords", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -19840,6 +20346,10 @@ func (z *WitnessRecord) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.MonitorRecords {
+		s += z.MonitorRecords[za0002].Msgsize()
 	}
 	return
 }

@@ -52,7 +52,8 @@ type LedgerSnapshot struct {
 	HistorySpanEnds []HistoryPoint
 	// ForeignTransfers have copies that the log has contradicted, so a recovery must expect another history. Sorted by transfer and holder.
 	ForeignTransfers []HeldTransfer
-	Disputes         []Dispute // In object ID order. Empty before FormatVersioned.
+	Disputes         []Dispute  // In object ID order. Empty before FormatVersioned.
+	Monitors         MonitorSet // Zero before FormatVersioned.
 }
 
 // LogSummary describes the surviving logs of one generation.
@@ -107,7 +108,8 @@ type UnconfirmedWipe struct {
 
 // WitnessRecord is one record of a peer's witness log. Its writes are durable together.
 type WitnessRecord struct {
-	Writes []ReplicaWrite
+	Writes         []ReplicaWrite
+	MonitorRecords []MonitorRecord // Only of groups at FormatVersioned.
 }
 
 // ReplicaWrite is one change to the durable state of a replica.

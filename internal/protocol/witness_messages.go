@@ -99,7 +99,7 @@ type ReplicaGone struct {
 	Replica ReplicaID
 }
 
-// RecordWatermarks gives a group's watermarks to a peer outside the group. It has no reply.
+// RecordWatermarks gives a member the watermarks that prove a rollback. It has no reply.
 type RecordWatermarks struct {
 	Group      GroupID
 	Watermarks []Watermark
@@ -110,6 +110,8 @@ type PollReplica struct {
 	Group GroupID
 	// WaitingBoot is the Watermark.Boot of a caller that waits for a silent voter. It asks a leader for ReplicaState.BarrierIndex.
 	WaitingBoot uint32
+	// FenceTerm asks a voter without a leader to move to that term, in which it acknowledges no entry of a silent leader.
+	FenceTerm uint64
 }
 
 // ReplicaState describes the answering peer's replica. Replica is zero if it has none.
@@ -135,16 +137,17 @@ type ReplicaState struct {
 	// Uplink is the answering peer's measured rate in bytes per second, UnlimitedUplink, or 0 if it is unknown.
 	Uplink int64
 	// CommitIndex is the last entry that the replica knows to be committed, and CommitTerm is the term of that entry.
-	CommitIndex uint64
-	CommitTerm  uint64
-	// MemberWatermarks are those of a monitor's Watermarks that a member of its route has reported.
-	MemberWatermarks []Watermark
+	CommitIndex      uint64
+	CommitTerm       uint64
+	MemberWatermarks []Watermark // Unused.
 	// HasFailedCheck means that a watermark disqualified the replica during its restart check, in which it gave the same answer.
 	HasFailedCheck bool
 	// AcceptsRollbackEvidence means that the group has recently resumed from a reboot without a leader, as it would after a restore of all voters.
 	AcceptsRollbackEvidence bool
 	Format                  FormatVersion // Of the replica's ledger.
 	SupportedFormat         FormatVersion // The newest that the answering peer supports.
+	Monitors                MonitorSet    // Of the replica's ledger.
+	MonitorRecord           MonitorRecord // Zero unless the answering peer has been a monitor of the group.
 }
 
 // UnlimitedUplink means that a measurement found no limit of the network.

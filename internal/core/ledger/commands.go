@@ -53,6 +53,9 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 	case *protocol.EndDisputes:
 		l.disputes.EndDisputes(command)
 		return &protocol.Done{}
+	case *protocol.SetMonitors:
+		l.monitors = protocol.MonitorSet{Position: l.applied, Peers: command.Peers}
+		return &protocol.Done{}
 	case *protocol.RaiseFormat:
 		l.RaiseFormat(command.Version)
 		return &protocol.Done{}
@@ -66,7 +69,7 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 // findConflictTest returns nil if command can change no result of GetRecord. A quorum read does not wait for such a command.
 func (l *Ledger) findConflictTest(command protocol.Message) statemachine.ConflictTest {
 	switch command := command.(type) {
-	case *protocol.PrepareHandoff, *protocol.PrepareStore, *protocol.Abort, *protocol.ConfirmWipes:
+	case *protocol.PrepareHandoff, *protocol.PrepareStore, *protocol.Abort, *protocol.ConfirmWipes, *protocol.SetMonitors:
 		return nil
 	case *protocol.DeclareFork:
 		if !command.AssumesFork {

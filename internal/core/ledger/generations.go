@@ -43,6 +43,7 @@ func (l *Ledger) BeginGeneration(route protocol.GroupConfig, replaced protocol.G
 	l.keys.EndGeneration(l.applied, undecidedKeys, route.Position)
 
 	l.applied, l.route, l.lastOutcome, l.disputes = route.Position, route, 0, nil
+	l.monitors = protocol.MonitorSet{}
 	l.transfers.ResetPositions(route.Position)
 	lastCommand := l.timeline.GetLastCommand()
 	l.timeline.Reset(route.Position)

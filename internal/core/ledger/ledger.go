@@ -26,9 +26,10 @@ import (
 
 // Ledger is the replicated state of one group. It implements statemachine.StateMachine, and is not safe for concurrent use.
 type Ledger struct {
-	applied protocol.Position
-	route   protocol.GroupConfig
-	format  protocol.FormatVersion
+	applied  protocol.Position
+	route    protocol.GroupConfig
+	format   protocol.FormatVersion
+	monitors protocol.MonitorSet
 
 	records   *records.Table
 	transfers *transfers.Table
@@ -77,6 +78,9 @@ func (l *Ledger) GetApplied() protocol.Position { return l.applied }
 
 // GetGroupConfig returns the last applied configuration.
 func (l *Ledger) GetGroupConfig() protocol.GroupConfig { return l.route }
+
+// GetMonitors returns the peers that save the committed position of the group. The caller must not modify them.
+func (l *Ledger) GetMonitors() protocol.MonitorSet { return l.monitors }
 
 // GetLastOutcome returns the position of the last entry that may have made a version obsolete, or zero if none followed the snapshot.
 func (l *Ledger) GetLastOutcome() protocol.Position {

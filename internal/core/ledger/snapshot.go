@@ -35,7 +35,7 @@ func (l *Ledger) encodeSections() []byte {
 		Applied: l.applied, Route: l.route, HandoffCount: l.handoffCount, HandoffByteCount: l.handoffByteCount,
 		Outcomes: l.requests.ListOutcomes(), OutcomeHorizon: l.requests.GetHorizon(),
 		KeyOutcomes: l.keys.ListOutcomes(), KeyHorizon: l.keys.GetHorizon(),
-		Wipes: l.wipes.unconfirmed,
+		Wipes: l.wipes.unconfirmed, Monitors: l.monitors,
 	}
 	l.timeline.WriteSnapshot(snapshot)
 	snapshot.Disputes = l.disputes
@@ -53,7 +53,7 @@ func (l *Ledger) readSections(snapshot *protocol.LedgerSnapshot) error {
 	l.keys.Restore(snapshot.KeyOutcomes, snapshot.KeyHorizon)
 	l.wipes.unconfirmed = snapshot.Wipes
 	l.timeline.ReadSnapshot(snapshot)
-	l.disputes = snapshot.Disputes
+	l.disputes, l.monitors = snapshot.Disputes, snapshot.Monitors
 	if l.applied.GetGeneration() > 0 {
 		l.recovery = l.getRecoveryOrEmpty()
 		l.recovery.ReadSnapshot(snapshot)

@@ -64,6 +64,7 @@ var accessRules = map[string]accessRule{
 	"ProbeMembership":  {roles: peerRole, path: controlPath},
 
 	"CreateReplica":        {roles: peerRole, path: controlPath},
+	"SaveMonitorRecord":    {roles: peerRole, path: controlPath},
 	"DialBack":             {roles: allRoles, path: controlPath, standings: protocol.CredentialExpired},
 	"Introduce":            {roles: peerRole, path: dataPath},
 	"AttachRelay":          {roles: peerRole, path: dataPath, standings: protocol.CredentialExpired},
@@ -115,7 +116,7 @@ var accessRules = map[string]accessRule{
 	"SalvageReport":    {roles: peerRole, path: controlPath, standings: protocol.CredentialRevoked},
 	"GetSalvageReport": {roles: administratorRole, path: controlPath},
 
-	"View": {}, "Revocation": {},
+	"View": {}, "Revocation": {}, "SetMonitors": {}, "MonitorRecord": {},
 	"RaiseFormat": {}, "DeclareFork": {}, "CheckedTransfer": {}, "UnlabelledBytesStatus": {}, "AddDisputes": {}, "EndDisputes": {}, "ConfirmWipes": {}, "Error": {}, "Done": {}, "GroupResponse": {}, "Prepared": {}, "Outcome": {}, "Location": {}, "Record": {},
 	"RecordPage": {}, "CopyStatuses": {}, "PlacementHints": {}, "LoadReport": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
 	"ReplicaCount": {}, "Member": {}, "GroupConfig": {}, "DirectoryDigests": {}, "DirectoryPage": {}, "PeerStatus": {}, "CopyPage": {},
