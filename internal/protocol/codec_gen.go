@@ -9186,8 +9186,8 @@ func (z *Locate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Location) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
 	o, err = z.Copy.MarshalMsg(o)
 	if err != nil {
@@ -9209,6 +9209,15 @@ func (z *Location) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsHolderAbsent)
 	o = msgp.AppendBool(o, z.LacksLeader)
 	o = msgp.AppendUint64(o, uint64(z.RoutePosition))
+	o = msgp.AppendBool(o, z.IsStriped)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.StripeHints)))
+	for za0002 := range z.StripeHints {
+		o, err = z.StripeHints[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "StripeHints", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -9334,6 +9343,35 @@ func (z *Location) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsStriped, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsStriped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StripeHints")
+			return
+		}
+		if cap(z.StripeHints) >= int(zb0008) {
+			z.StripeHints = (z.StripeHints)[:zb0008]
+		} else {
+			z.StripeHints = make([]StripeLayout, zb0008)
+		}
+		for za0002 := range z.StripeHints {
+			bts, err = z.StripeHints[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StripeHints", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9352,7 +9390,10 @@ func (z *Location) Msgsize() (s int) {
 	for za0001 := range z.Contacts {
 		s += z.Contacts[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint32Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.Uint32Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.StripeHints {
+		s += z.StripeHints[za0002].Msgsize()
+	}
 	return
 }
 

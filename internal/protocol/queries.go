@@ -68,6 +68,11 @@ type Location struct {
 	LacksLeader    bool
 	// RoutePosition is that of the route with which a holder confirmed the Location, or zero if it is unknown.
 	RoutePosition Position
+	// IsStriped means that the version is in a stripe, and so that its group knows GetStripes.
+	IsStriped bool
+	// StripeHints, which have no keys, let a reader request columns while GetStripes confirms them.
+	// Only the reply to the Locate of a reader has them, and only if the recorded copy is unavailable.
+	StripeHints []StripeLayout
 }
 
 // GetRecord returns an object's Record after a ReadIndex round.
