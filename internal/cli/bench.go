@@ -90,6 +90,7 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&config.AbsentPeerCount, "absent", 0, "further peers that join, and vanish a minute before the load")
 	flags.IntVar(&o.archive.GroupCount, "groups", 64, "witness groups of the local archive")
 	flags.IntVar(&o.archive.WitnessCount, "witnesses", 5, "witnesses per group of the local archive")
+	addParityFlag(flags, &o.archive.Parity)
 	flags.DurationVar(&o.archive.Epoch, "epoch", 10*time.Second, "epoch of the local archive")
 	flags.StringVar(&o.archive.Directory, "dir", "", "empty `directory` in which to keep the local archive (default a temporary one)")
 	flags.StringVar(&o.archive.Binary, "binary", "", "custody `executable` with the same wire version, which the peers run (default this one)")

@@ -45,7 +45,7 @@ type devOptions struct {
 	archiveDirectory                 string
 	peerCount, basePort              int
 	gatewayAddress, dashboardAddress string
-	changesEpoch                     bool
+	changesEpoch, changesParity      bool
 }
 
 func newDevCommand(app *application) *cobra.Command {
@@ -59,7 +59,7 @@ dashboard. The command prints a line that starts with "ready", and Ctrl-C stops 
 Peer N listens on --base-port + N. A reopened archive keeps its peers, their ports and its groups.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			options.changesEpoch = command.Flags().Changed("epoch")
+			options.changesEpoch, options.changesParity = command.Flags().Changed("epoch"), command.Flags().Changed("parity")
 			return runDev(command.Context(), app, &options)
 		},
 	}
@@ -177,8 +177,15 @@ func (o *devOptions) waitUntilUsable(ctx context.Context, app *application, layo
 			app.printNotice("warning: group %d has no majority after %s", group.ID, devReadyPeriod)
 		}
 	}
+	var changes admin.Settings
 	if o.changesEpoch && archive.GetSettings().GetEpoch() != o.spec.Epoch {
-		return archive.SetSettings(ctx, admin.Settings{Epoch: profile.Duration(o.spec.Epoch)})
+		changes.Epoch = profile.Duration(o.spec.Epoch)
 	}
-	return nil
+	if o.changesParity && archive.GetSettings().Parity != o.spec.Parity {
+		changes.Parity = o.spec.Parity
+	}
+	if changes == (admin.Settings{}) {
+		return nil
+	}
+	return archive.SetSettings(ctx, changes)
 }

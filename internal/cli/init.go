@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"custody/internal/operator/admin"
 	"custody/internal/operator/roster"
@@ -74,11 +75,17 @@ instead of peers, for 'custody host'.`,
 	return command
 }
 
+func addParityFlag(flags *pflag.FlagSet, parity *admin.Parity) {
+	*parity = admin.ParityOn
+	flags.Var(parity, "parity", "protect documents against the loss of their holders, for 2 to 3 times the storage")
+}
+
 func addArchiveFlags(command *cobra.Command, spec *admin.ArchiveSpec, defaultEpoch time.Duration, defaultGroupCount int) {
 	flags := command.Flags()
 	flags.DurationVar(&spec.Epoch, "epoch", defaultEpoch, "time after which an object changes holder")
 	flags.IntVar(&spec.GroupCount, "groups", defaultGroupCount, "number of witness groups, which is permanent")
 	flags.IntVar(&spec.WitnessCount, "witnesses", admin.DefaultWitnessCount, "witnesses in each group: 3, 5 or 7")
+	addParityFlag(flags, &spec.Parity)
 	command.PreRunE = func(*cobra.Command, []string) error {
 		// admin.ArchiveSpec would take a zero for its default.
 		if spec.Epoch == 0 || spec.GroupCount == 0 || spec.WitnessCount == 0 {

@@ -31,7 +31,7 @@ func newSettingsCommand(app *application) *cobra.Command {
 		return app.printObject(archive.GetSettings())
 	})
 	setCommand := &cobra.Command{
-		Use:   "set (epoch=DURATION | rotation=paused|on)...",
+		Use:   "set (epoch=DURATION | rotation=paused|on | parity=on|off | parity_epoch=DURATION | rebuild_after=DURATION)...",
 		Short: "Change settings of the running archive; evacuation ignores a pause",
 		Args:  cobra.MinimumNArgs(1),
 	}
@@ -52,7 +52,7 @@ func newSettingsCommand(app *application) *cobra.Command {
 		}
 		return app.printObject(archive.GetSettings())
 	})
-	command := &cobra.Command{Use: "settings", Short: "Show or change the epoch, and pause rotation"}
+	command := &cobra.Command{Use: "settings", Short: "Show or change the epoch and parity, and pause rotation"}
 	command.AddCommand(getCommand, setCommand)
 	return command
 }

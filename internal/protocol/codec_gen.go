@@ -10804,8 +10804,8 @@ func (z OfferRelayLeg) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
@@ -10831,6 +10831,10 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.DomainPeers[za0003]))
 	}
 	o = msgp.AppendUint8(o, uint8(z.Format))
+	o = msgp.AppendUint8(o, uint8(z.AddedSettings))
+	o = msgp.AppendBool(o, z.IsParityOff)
+	o = msgp.AppendDuration(o, z.ParityEpoch)
+	o = msgp.AppendDuration(o, z.RebuildDelay)
 	return
 }
 
@@ -11038,6 +11042,42 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0012 uint8
+			zb0012, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AddedSettings")
+				return
+			}
+			z.AddedSettings = SettingSet(zb0012)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsParityOff, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsParityOff")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ParityEpoch, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ParityEpoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RebuildDelay, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RebuildDelay")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11052,7 +11092,7 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Order) Msgsize() (s int) {
-	s = 3 + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.Domain) + msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.PackedPeers) + msgp.BytesPrefixSize + len(z.UpheldOrders) + msgp.BytesPrefixSize + len(z.SealedCredentials) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ClearedAlerts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.DomainPeers) * (msgp.Uint64Size)) + msgp.Uint8Size
+	s = 3 + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.Domain) + msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.PackedPeers) + msgp.BytesPrefixSize + len(z.UpheldOrders) + msgp.BytesPrefixSize + len(z.SealedCredentials) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ClearedAlerts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.DomainPeers) * (msgp.Uint64Size)) + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize
 	return
 }
 
@@ -19832,8 +19872,8 @@ func (z VersionState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendBool(o, z.IsConnected)
 	o = msgp.AppendDuration(o, z.Epoch)
 	o = msgp.AppendBool(o, z.RotationPaused)
@@ -19881,6 +19921,10 @@ func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsParityOff)
+	o = msgp.AppendBool(o, z.HasParityFormat)
+	o = msgp.AppendDuration(o, z.ParityEpoch)
+	o = msgp.AppendDuration(o, z.RebuildDelay)
 	return
 }
 
@@ -20047,6 +20091,38 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsParityOff, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsParityOff")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasParityFormat, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasParityFormat")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ParityEpoch, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ParityEpoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RebuildDelay, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RebuildDelay")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -20081,6 +20157,7 @@ func (z *View) Msgsize() (s int) {
 	for za0006 := range z.NewerRoutes {
 		s += z.NewerRoutes[za0006].Msgsize()
 	}
+	s += msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize
 	return
 }
 

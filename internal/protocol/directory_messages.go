@@ -50,7 +50,7 @@ type OrderKind uint8
 
 // The kinds of order. A peer relays an order of a kind that it does not know, and ignores its effect.
 const (
-	OrderSettings    OrderKind = iota + 1 // Replaces the settings by Epoch and RotationPaused, except KeptSettings.
+	OrderSettings    OrderKind = iota + 1 // Replaces the settings for which Order.ChangesSetting holds.
 	OrderAlert                            // Puts Peers, and every present or future peer of Domain, in danger.
 	OrderClearAlert                       // Cancels earlier alerts for Peers and for the peers of Domain.
 	OrderDrain                            // Makes Peers evacuate permanently.
@@ -76,7 +76,7 @@ type Order struct {
 	Domain         string // Empty means none.
 	Epoch          time.Duration
 	RotationPaused bool
-	KeptSettings   SettingSet // The settings that an OrderSettings leaves as they are.
+	KeptSettings   SettingSet // The BaseSettings that an OrderSettings leaves as they are.
 
 	Signer            SignerKind
 	Administrator     PeerID // Zero unless Signer is SignerAdministrator.
@@ -92,6 +92,13 @@ type Order struct {
 	// Format is the target version of an OrderFormat. An OrderDrain that has one affects only peers of FormatBase, which ignore this field.
 	// It makes them treat Peers as later releases treat those below the target, and it ends for each peer with its upgrade.
 	Format FormatVersion
+
+	// AddedSettings has the settings beyond BaseSettings that an OrderSettings changes.
+	// A peer of FormatBase relays the signed bytes of the order, so it drops none of these fields.
+	AddedSettings SettingSet
+	IsParityOff   bool
+	ParityEpoch   time.Duration // Zero selects the default.
+	RebuildDelay  time.Duration // Zero selects the default.
 }
 
 // SignedOrder is an encoded Order with its Ed25519 signature by Order.Signer.

@@ -17,9 +17,16 @@ type SettingSet uint8
 const (
 	SettingEpoch SettingSet = 1 << iota
 	SettingRotation
+	SettingParity
+	SettingParityEpoch
+	SettingRebuildDelay
+
+	// BaseSettings are those of FormatBase. An order changes them unless Order.KeptSettings has them.
+	// Signers of that format know no others, so an order changes another setting only if Order.AddedSettings has it.
+	BaseSettings = SettingEpoch | SettingRotation
 )
 
 // ChangesSetting reports whether the order assigns a value to setting.
 func (o *Order) ChangesSetting(setting SettingSet) bool {
-	return o.Kind == OrderSettings && o.KeptSettings&setting == 0
+	return o.Kind == OrderSettings && (BaseSettings&^o.KeptSettings|o.AddedSettings)&setting != 0
 }

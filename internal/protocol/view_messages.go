@@ -50,6 +50,12 @@ type View struct {
 	Contacts []PeerRecord
 	// NewerRoutes has the position of each route that is newer than its element of GetView.KnownRoutes.
 	NewerRoutes []GroupPosition
+
+	// The remaining fields are those of directory.Settings.
+	IsParityOff     bool
+	HasParityFormat bool
+	ParityEpoch     time.Duration
+	RebuildDelay    time.Duration
 }
 
 // GroupGeneration is the newest known generation of a group.

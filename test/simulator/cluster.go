@@ -23,6 +23,7 @@ var orderKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 // shape is the size of a simulated archive.
 type shape struct {
 	startsAtBaseFormat bool // As an archive that release c229af4 created.
+	Parity             bool // The initial value of that setting.
 
 	peerCount, groupCount, witnessCount int
 	objectCount, clientCount            int
@@ -108,6 +109,10 @@ func newCluster(world *simnet.World, size shape) *cluster {
 		groupWidth := 1<<32/uint64(c.archive.GroupCount) + 1
 		binary.BigEndian.PutUint32(id[:], uint32(uint64(index%size.groupCount)*groupWidth))
 		binary.BigEndian.PutUint32(id[12:], uint32(index))
+		if size.Parity {
+			// The objects of each group take the placement classes in turn.
+			binary.BigEndian.PutUint64(id[8:], uint64(index<<8|index/size.groupCount%protocol.SlotCount))
+		}
 		c.objects = append(c.objects, id)
 	}
 	for range size.clientCount {
@@ -118,6 +123,10 @@ func newCluster(world *simnet.World, size shape) *cluster {
 
 // initialFormatOrder is in the directory of every new archive.
 var initialFormatOrder = directory.SignOrder(orderKey, protocol.Order{Kind: protocol.OrderFormat, Format: protocol.NewestFormat})
+
+var parityOffOrder = directory.SignOrder(orderKey, protocol.Order{
+	Kind: protocol.OrderSettings, KeptSettings: protocol.BaseSettings, AddedSettings: protocol.SettingParity, IsParityOff: true,
+})
 
 func (s shape) getInitialFormat() protocol.FormatVersion {
 	if s.startsAtBaseFormat {
@@ -130,6 +139,10 @@ func (c *cluster) createTable(contacts []protocol.PeerRecord) *directory.Table {
 	table := directory.NewTable(c.archive)
 	if !c.startsAtBaseFormat {
 		_, err := table.MergeOrder(initialFormatOrder)
+		c.assertNoError(err)
+	}
+	if !c.Parity {
+		_, err := table.MergeOrder(parityOffOrder)
 		c.assertNoError(err)
 	}
 	for _, record := range contacts {

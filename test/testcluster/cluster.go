@@ -36,6 +36,8 @@ type Options struct {
 	GroupCount   int           // The default is 4.
 	WitnessCount int           // The default is 3.
 	Epoch        time.Duration // The default is 2 s.
+	// Parity turns the setting of that name on. An archive of InitBinary ignores it, and has parity from its upgrade.
+	Parity bool
 	// PausesRotation makes Start pause rotation on every peer before it returns.
 	PausesRotation bool
 	// UsesProxy enables CutOff, CutOffClients, Partition, Heal and LimitUplink.
@@ -72,6 +74,9 @@ func Start(t testing.TB, options Options) *Cluster {
 		Binary: GetBinary(t), PeerCount: cmp.Or(options.PeerCount, defaultPeerCount), GroupCount: cmp.Or(options.GroupCount, 4),
 		WitnessCount: cmp.Or(options.WitnessCount, 3), Epoch: cmp.Or(options.Epoch, 2*time.Second), UsesProxy: options.UsesProxy,
 		Homes: options.homes,
+	}
+	if options.Parity {
+		config.Parity = admin.ParityOn
 	}
 	ReservePeers(t, cmp.Or(options.Weight, config.PeerCount))
 	directory, err := os.MkdirTemp("", "custody-test-")

@@ -5,6 +5,7 @@
 package testbed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,7 @@ type Config struct {
 	GroupCount   int
 	WitnessCount int
 	Epoch        time.Duration
+	Parity       admin.Parity // Empty selects admin.ParityOff.
 	// UsesProxy routes all connections through this process, which CutOff, Partition and LimitUplink require.
 	UsesProxy bool
 	// UsesPacketFilter makes CutOff and Partition drop packets instead. It excludes the proxy, and needs PacketFilterCommand.
@@ -107,7 +109,7 @@ func Create(ctx context.Context, config Config) (*Archive, error) {
 }
 
 func (a *Archive) createBootstrapMembers(ctx context.Context, config Config) (err error) {
-	spec := admin.ArchiveSpec{Epoch: config.Epoch, GroupCount: config.GroupCount, WitnessCount: config.WitnessCount}
+	spec := admin.ArchiveSpec{Epoch: config.Epoch, GroupCount: config.GroupCount, WitnessCount: config.WitnessCount, Parity: cmp.Or(config.Parity, admin.ParityOff)}
 	var hosts []Host
 	for range config.countBootstrapMembers() {
 		host, err := a.AllocateHost()

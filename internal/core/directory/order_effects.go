@@ -21,8 +21,7 @@ func (r orderRank) isLess(other orderRank) bool {
 type orderEffects struct {
 	lastSerial   uint64
 	settings     Settings
-	epochRank    orderRank
-	rotationRank orderRank
+	settingRanks [len(settingAssignments)]orderRank
 	targetFormat protocol.FormatVersion
 	peerAlerts   map[protocol.PeerID]alertRegister
 	domainAlerts map[string]alertRegister // By protocol.GetTextKey.
@@ -54,11 +53,11 @@ func newOrderEffects(archive Archive) orderEffects {
 func (e *orderEffects) applyOrder(order *protocol.Order, stored storedOrder, index int32) {
 	rank := orderRank{serial: order.Serial, digest: stored.digest}
 	e.lastSerial = max(e.lastSerial, order.Serial)
-	if order.ChangesSetting(protocol.SettingEpoch) && e.epochRank.isLess(rank) {
-		e.settings.Epoch, e.epochRank = order.Epoch, rank
-	}
-	if order.ChangesSetting(protocol.SettingRotation) && e.rotationRank.isLess(rank) {
-		e.settings.RotationPaused, e.rotationRank = order.RotationPaused, rank
+	for settingIndex, assignment := range settingAssignments {
+		if order.ChangesSetting(assignment.setting) && e.settingRanks[settingIndex].isLess(rank) {
+			assignment.assignValue(&e.settings, order)
+			e.settingRanks[settingIndex] = rank
+		}
 	}
 	for _, id := range order.Peers {
 		e.applyToPeer(order, rank, id)
@@ -69,6 +68,7 @@ func (e *orderEffects) applyOrder(order *protocol.Order, stored storedOrder, ind
 	switch order.Kind {
 	case protocol.OrderFormat:
 		e.targetFormat = max(e.targetFormat, order.Format)
+		e.settings.HasParityFormat = e.targetFormat >= protocol.FormatVersioned
 	case protocol.OrderSalvage:
 		e.applySalvage(order, stored.signed, rank)
 	case protocol.OrderRevoke:

@@ -29,12 +29,6 @@ type Archive struct {
 	AuthorityKey ed25519.PublicKey
 }
 
-// Settings holds the parameters that the administrator may change.
-type Settings struct {
-	Epoch          time.Duration
-	RotationPaused bool
-}
-
 // Table is one process's copy of the directory.
 type Table struct {
 	Peers  *Peers

@@ -118,7 +118,7 @@ func (t *Table) GetView(caller protocol.Caller, request *protocol.GetView) (*pro
 	if len(request.KnownRoutes) > t.archive.GroupCount {
 		return nil, protocol.NewError(protocol.CodeInvalid, "request names %d routes, expected at most %d", len(request.KnownRoutes), t.archive.GroupCount)
 	}
-	view := &protocol.View{Epoch: t.Orders.GetSettings().Epoch, RotationPaused: t.Orders.GetSettings().RotationPaused}
+	view := t.Orders.GetSettings().createView()
 	if caller.Role != protocol.RolePeer && !request.OmitsContacts {
 		view.Contacts = t.Peers.AppendContacts(nil, slices.DeleteFunc(t.SamplePeers(caller.ID), t.Peers.IsAbsent)...)
 	}

@@ -367,5 +367,5 @@ func (v *viewer) mergeView(view peerView) {
 	for _, route := range view.Routes {
 		v.table.Routes.MergeGroupConfig(route)
 	}
-	v.table.Orders.SetSettings(directory.Settings{Epoch: view.Epoch, RotationPaused: view.RotationPaused})
+	v.table.Orders.SetSettings(directory.GetViewSettings(view.View))
 }

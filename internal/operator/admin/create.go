@@ -38,6 +38,7 @@ type ArchiveSpec struct {
 	Epoch            time.Duration
 	GroupCount       int
 	WitnessCount     int
+	Parity           Parity // Empty selects ParityOn.
 	// WritesBundle replaces the data directories by one Bundle, from which those of each machine are created.
 	WritesBundle bool
 	// AuthorityPath, if not empty, receives the CA key instead of Layout.GetAuthorityPath.
@@ -57,7 +58,7 @@ func (s ArchiveSpec) validateFields() error {
 	case len(s.BootstrapMembers) > directory.MaxPeerCount:
 		return protocol.NewError(protocol.CodeInvalid, "there are %d peers, expected at most %d", len(s.BootstrapMembers), directory.MaxPeerCount)
 	}
-	return validateEpoch(s.Epoch)
+	return validateDuration("epoch", s.Epoch)
 }
 
 // CreateArchive creates the keys, profiles and bootstrap peers of an archive in a directory that is absent or empty.
@@ -77,7 +78,7 @@ func CreateArchive(ctx context.Context, layout Layout, spec ArchiveSpec) ([]prot
 	if err != nil {
 		return nil, err
 	}
-	bundle, err := issuer.createBundle(ctx, spec.BootstrapMembers)
+	bundle, err := issuer.createBundle(ctx, spec.BootstrapMembers, spec.Parity)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +130,7 @@ func createIssuer(spec ArchiveSpec) (*Issuer, error) {
 }
 
 // createBundle issues the bootstrap members' credentials and assigns their replicas.
-func (i *Issuer) createBundle(ctx context.Context, bootstrapMembers []roster.BootstrapMember) (*Bundle, error) {
+func (i *Issuer) createBundle(ctx context.Context, bootstrapMembers []roster.BootstrapMember, parity Parity) (*Bundle, error) {
 	contents := bundleContents{
 		Version: bundleVersion, Archive: i.operator.Archive, Authority: i.operator.Credentials.Authority,
 		BootstrapMembers: make([]bundledBootstrapMember, len(bootstrapMembers)),
@@ -145,10 +146,16 @@ func (i *Issuer) createBundle(ctx context.Context, bootstrapMembers []roster.Boo
 		return nil, err
 	}
 	table := directory.NewTable(i.operator.GetArchive())
-	// The authority signs the order, so that no revocation of an administrator can void it.
+	// The authority signs the orders, so that no revocation of an administrator can void them.
 	signer := directory.Signer{Kind: protocol.SignerAuthority, Key: i.authority.GetKey()}
-	if _, err := table.MergeOrder(signer.SignOrder(protocol.Order{Kind: protocol.OrderFormat, Format: protocol.NewestFormat})); err != nil {
-		return nil, err
+	orders := []protocol.Order{{Kind: protocol.OrderFormat, Format: protocol.NewestFormat}}
+	if parity == ParityOff {
+		orders = append(orders, Settings{Parity: parity}.createOrder())
+	}
+	for _, order := range orders {
+		if _, err := table.MergeOrder(signer.SignOrder(order)); err != nil {
+			return nil, err
+		}
 	}
 	for _, record := range records {
 		table.Peers.MergePeer(record)

@@ -11,7 +11,7 @@ import (
 	"custody/internal/protocol"
 )
 
-// The limits of an epoch.
+// The limits of an epoch, and of the other durations among the settings.
 const (
 	MinEpoch = time.Second
 	MaxEpoch = 365 * 24 * time.Hour
@@ -26,10 +26,40 @@ const (
 	RotationPaused Rotation = "paused"
 )
 
+// Parity tells whether the archive protects its documents by parity. A pointer to it implements pflag.Value.
+type Parity string
+
+// The values of the setting "parity". An archive of the base format has no parity before its upgrade, whatever the setting.
+const (
+	ParityOn  Parity = "on"
+	ParityOff Parity = "off"
+)
+
+func (p Parity) String() string { return string(p) }
+
+// Set implements pflag.Value.
+func (p *Parity) Set(text string) error {
+	value := Parity(strings.ToLower(strings.TrimSpace(text)))
+	if value != ParityOn && value != ParityOff {
+		return protocol.NewError(protocol.CodeInvalid, "parity is %q, expected on or off", text)
+	}
+	*p = value
+	return nil
+}
+
+// Type implements pflag.Value.
+func (*Parity) Type() string { return "on|off" }
+
+// DefaultDuration, in a change of ParityEpoch or RebuildDelay, makes that setting follow the epoch again.
+const DefaultDuration profile.Duration = -1
+
 // Settings holds the parameters that the administrator may change.
 type Settings struct {
-	Epoch    profile.Duration `json:"epoch"`
-	Rotation Rotation         `json:"rotation"`
+	Epoch        profile.Duration `json:"epoch"`
+	Rotation     Rotation         `json:"rotation"`
+	Parity       Parity           `json:"parity"`
+	ParityEpoch  profile.Duration `json:"parity_epoch"`
+	RebuildDelay profile.Duration `json:"rebuild_after"`
 }
 
 // GetEpoch returns Epoch as a time.Duration.
@@ -55,55 +85,98 @@ func (s Settings) countBlockedOverdue(status *protocol.PeerStatus, uptime time.D
 	return int64(countIf(s.isOverdue(uptime)) * status.Holder.BlockedOverdueCount)
 }
 
-// ApplyAssignment changes one setting as told by "epoch=DURATION" or "rotation=on|paused".
-func (s *Settings) ApplyAssignment(assignment string) error {
+// ApplyAssignment changes one setting as told by "NAME=VALUE".
+func (s *Settings) ApplyAssignment(assignment string) (err error) {
 	key, value, _ := strings.Cut(strings.ToLower(strings.ReplaceAll(assignment, " ", "")), "=")
 	switch rotation := Rotation(value); {
 	case key == "epoch":
-		epoch, err := units.ParseDuration(value)
-		if err != nil {
-			return protocol.NewError(protocol.CodeInvalid, "epoch is %q, expected a duration such as 90s or 10m", value)
-		}
-		s.Epoch = profile.Duration(epoch)
-		return validateEpoch(epoch)
+		s.Epoch, err = parseDurationSetting(key, value)
 	case key == "rotation" && (rotation == RotationOn || rotation == RotationPaused):
 		s.Rotation = rotation
-		return nil
+	case key == "parity":
+		err = s.Parity.Set(value)
+	case key == "parity_epoch":
+		s.ParityEpoch, err = parseOptionalDurationSetting(key, value)
+	case key == "rebuild_after":
+		s.RebuildDelay, err = parseOptionalDurationSetting(key, value)
 	default:
-		return protocol.NewError(protocol.CodeInvalid, "invalid setting %q: expected epoch=DURATION, rotation=on or rotation=paused", assignment)
+		err = protocol.NewError(protocol.CodeInvalid,
+			"invalid setting %q: expected epoch=DURATION, rotation=on|paused, parity=on|off, parity_epoch=DURATION|default or rebuild_after=DURATION|default", assignment)
 	}
+	return err
 }
 
-func validateEpoch(epoch time.Duration) error {
-	if epoch < MinEpoch || epoch > MaxEpoch {
-		return protocol.NewError(protocol.CodeInvalid, "epoch is %s, expected %s to %s", epoch, MinEpoch, MaxEpoch)
+func parseDurationSetting(name, value string) (profile.Duration, error) {
+	duration, err := units.ParseDuration(value)
+	if err != nil {
+		return 0, protocol.NewError(protocol.CodeInvalid, "%s is %q, expected a duration such as 90s or 10m", name, value)
+	}
+	return profile.Duration(duration), validateDuration(name, duration)
+}
+
+func parseOptionalDurationSetting(name, value string) (profile.Duration, error) {
+	if value == "default" {
+		return DefaultDuration, nil
+	}
+	return parseDurationSetting(name, value)
+}
+
+func validateDuration(name string, duration time.Duration) error {
+	if duration < MinEpoch || duration > MaxEpoch {
+		return protocol.NewError(protocol.CodeInvalid, "%s is %s, expected %s to %s", name, duration, MinEpoch, MaxEpoch)
 	}
 	return nil
 }
 
-// GetSettings returns the settings in the local directory.
+// validateChanges checks the fields that are not zero. epoch is the one in effect.
+func (s Settings) validateChanges(epoch time.Duration) (err error) {
+	if s.Epoch != 0 {
+		epoch, err = s.GetEpoch(), validateDuration("epoch", s.GetEpoch())
+	}
+	if parityEpoch := time.Duration(s.ParityEpoch); err == nil && parityEpoch > 0 && parityEpoch < epoch {
+		return protocol.NewError(protocol.CodeInvalid, "parity_epoch is %s, expected at least the epoch of %s, because documents move first", parityEpoch, epoch)
+	}
+	return err
+}
+
+// createOrder returns the order that changes the settings that are not zero.
+func (s Settings) createOrder() protocol.Order {
+	selectSetting := func(isSelected bool, setting protocol.SettingSet) protocol.SettingSet {
+		return protocol.SettingSet(countIf(isSelected)) * setting
+	}
+	return protocol.Order{
+		Kind: protocol.OrderSettings, Epoch: s.GetEpoch(), RotationPaused: s.Rotation == RotationPaused,
+		KeptSettings: selectSetting(s.Epoch == 0, protocol.SettingEpoch) | selectSetting(s.Rotation == "", protocol.SettingRotation),
+		AddedSettings: selectSetting(s.Parity != "", protocol.SettingParity) | selectSetting(s.ParityEpoch != 0, protocol.SettingParityEpoch) |
+			selectSetting(s.RebuildDelay != 0, protocol.SettingRebuildDelay),
+		IsParityOff: s.Parity == ParityOff, ParityEpoch: time.Duration(max(s.ParityEpoch, 0)), RebuildDelay: time.Duration(max(s.RebuildDelay, 0)),
+	}
+}
+
+// GetSettings returns the settings in the local directory, with the values of their defaults.
 func (a *Admin) GetSettings() Settings {
 	current := readTable(a, func(table *directory.Table) directory.Settings { return table.Orders.GetSettings() })
-	if current.RotationPaused {
-		return Settings{profile.Duration(current.Epoch), RotationPaused}
+	settings := Settings{
+		Epoch: profile.Duration(current.Epoch), Rotation: RotationOn, Parity: ParityOn,
+		ParityEpoch: profile.Duration(current.GetParityEpoch()), RebuildDelay: profile.Duration(current.GetRebuildDelay()),
 	}
-	return Settings{profile.Duration(current.Epoch), RotationOn}
+	if current.RotationPaused {
+		settings.Rotation = RotationPaused
+	}
+	if current.IsParityOff {
+		settings.Parity = ParityOff
+	}
+	return settings
 }
 
 // SetSettings changes the settings that are not zero in changes, and returns once a majority of listSettingsPeers has saved the order.
 // An error that matches ErrUnchecked means that the order is published, but that a concurrent one may replace it.
 func (a *Admin) SetSettings(ctx context.Context, changes Settings) error {
-	order := protocol.Order{Kind: protocol.OrderSettings, Epoch: changes.GetEpoch(), RotationPaused: changes.Rotation == RotationPaused}
-	if changes.Epoch == 0 {
-		order.KeptSettings |= protocol.SettingEpoch
-	} else if err := validateEpoch(order.Epoch); err != nil {
+	if err := changes.validateChanges(a.GetSettings().GetEpoch()); err != nil {
 		return err
-	}
-	if changes.Rotation == "" {
-		order.KeptSettings |= protocol.SettingRotation
 	}
 	if err := a.checkAdministrator(); err != nil {
 		return err
 	}
-	return a.publishSettingsOrder(ctx, order)
+	return a.publishSettingsOrder(ctx, changes.createOrder())
 }

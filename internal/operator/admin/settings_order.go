@@ -19,7 +19,6 @@ import (
 const (
 	maxSettingsPeerCount = 127
 	settingsGroup        = 0
-	allSettings          = protocol.SettingEpoch | protocol.SettingRotation
 	// confirmedSerialStep bounds the consecutive provisional orders that a confirmed one outranks. Each of those adds 1 to the serial.
 	confirmedSerialStep = 1000
 	// provisionalOrderDelay bounds the time for which silent peers delay the effect of a setting.
@@ -79,7 +78,7 @@ func (a *Admin) publishSettingsOrder(ctx context.Context, order protocol.Order) 
 		return err
 	}
 	serial := max(a.getNextOrderSerial(), readTable(a, func(table *directory.Table) uint64 { return table.Orders.GetNextOrderSerial(0) })+confirmedSerialStep)
-	if signed, err = publish(protocol.Order{Kind: protocol.OrderSettings, KeptSettings: allSettings}, serial); err != nil {
+	if signed, err = publish(protocol.Order{Kind: protocol.OrderSettings, KeptSettings: protocol.BaseSettings}, serial); err != nil {
 		return err
 	}
 	if err := awaitPromptMajority(createPush(signed)); err != nil {
@@ -94,7 +93,7 @@ func (a *Admin) publishSettingsOrder(ctx context.Context, order protocol.Order) 
 // getLastSettingsSerial ignores the orders that only reserve a serial.
 func (a *Admin) getLastSettingsSerial() (serial uint64) {
 	for _, order := range readTable(a, func(table *directory.Table) []protocol.Order { return table.Orders.ListOrders(protocol.OrderSettings) }) {
-		if order.KeptSettings != allSettings {
+		if order.ChangesSetting(^protocol.SettingSet(0)) {
 			serial = max(serial, order.Serial)
 		}
 	}

@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
+	"custody/internal/protocol"
 	"custody/test/testassert"
 )
 
@@ -17,6 +19,25 @@ func TestApplyAssignment(t *testing.T) {
 	testassert.RequireErrorText(t, settings.ApplyAssignment("epoch=10"), `epoch is "10"`)
 	testassert.RequireErrorText(t, settings.ApplyAssignment("epoch=0s"), "epoch is 0s")
 	testassert.RequireErrorText(t, settings.ApplyAssignment("rotation=off"), `invalid setting "rotation=off"`)
+}
+
+func TestParityAssignmentsChangeOnlyTheirSettings(t *testing.T) {
+	var settings Settings
+	for _, assignment := range []string{"Parity = OFF", "parity_epoch=2h", "rebuild_after=default"} {
+		testassert.RequireNoError(t, settings.ApplyAssignment(assignment))
+	}
+	expected := protocol.Order{
+		Kind: protocol.OrderSettings, KeptSettings: protocol.BaseSettings, IsParityOff: true, ParityEpoch: 2 * time.Hour,
+		AddedSettings: protocol.SettingParity | protocol.SettingParityEpoch | protocol.SettingRebuildDelay,
+	}
+	if actual := settings.createOrder(); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the order is %+v, expected %+v", actual, expected)
+	}
+	testassert.RequireNoError(t, settings.validateChanges(2*time.Hour))
+	testassert.RequireErrorText(t, settings.validateChanges(3*time.Hour), "parity_epoch is 2h0m0s, expected at least the epoch")
+	testassert.RequireErrorText(t, settings.ApplyAssignment("parity=yes"), `parity is "yes"`)
+	testassert.RequireErrorText(t, settings.ApplyAssignment("rebuild_after=0s"), "rebuild_after is 0s")
+	testassert.RequireErrorText(t, settings.ApplyAssignment("parity_epoch=6"), `parity_epoch is "6"`)
 }
 
 func TestObjectIsOverdueOnlyWhileRotationIsOn(t *testing.T) {

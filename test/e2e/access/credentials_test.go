@@ -161,7 +161,7 @@ func TestConcurrentSettingsCommandsBothApply(t *testing.T) {
 		cluster.RunCommand("settings", "set", "rotation="+string(expected.Rotation)).ExpectExitCode(0)
 		first.WaitForOutput().ExpectExitCode(0)
 		synchronizeOrders(t, cluster)
-		if actual := cluster.Admin.GetSettings(); actual != expected {
+		if actual := cluster.Admin.GetSettings(); actual.Epoch != expected.Epoch || actual.Rotation != expected.Rotation {
 			t.Fatalf("settings after round %d are %+v, expected %+v", round, actual, expected)
 		}
 	}
