@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 
 	"custody/internal/protocol"
 )
@@ -23,10 +24,41 @@ func newKeystream(key *protocol.MemberKey, offset int64) cipher.Stream {
 	return keystream
 }
 
-// NewColumnReader returns length bytes of a member's column, from offset on. This is all that a holder sends as a source.
+// NewColumnReader returns length bytes of a member's column, from offset on.
 // The member has size sealed bytes, which sealed supplies from offset on. It is not read if the range has only padding.
 func NewColumnReader(key *protocol.MemberKey, sealed io.Reader, size, offset, length int64) io.Reader {
 	return &columnReader{keystream: newKeystream(key, offset), sealed: sealed, sealedCount: max(0, size-offset), remainingCount: length}
+}
+
+// WriteColumn writes length bytes of a member's column to destination, from offset on. This is all that a holder sends as a source.
+// writeSealed writes the sealed bytes of that range, and the rest is padding. It must fail if the copy is truncated.
+func WriteColumn(destination io.Writer, key *protocol.MemberKey, offset, length int64, writeSealed func(io.Writer) error) error {
+	writer := &columnWriter{destination: destination, keystream: newKeystream(key, offset), buffer: make([]byte, min(max(length, 1), blockSize)), remainingCount: length}
+	err := writeSealed(writer)
+	for err == nil && writer.remainingCount > 0 {
+		_, err = writer.Write(zeroBlock[:min(writer.remainingCount, blockSize)])
+	}
+	return err
+}
+
+type columnWriter struct {
+	destination    io.Writer
+	keystream      cipher.Stream
+	buffer         []byte
+	remainingCount int64
+}
+
+func (w *columnWriter) Write(sealed []byte) (writtenCount int, err error) {
+	for block := range slices.Chunk(sealed, len(w.buffer)) {
+		w.keystream.XORKeyStream(w.buffer, block)
+		count, err := w.destination.Write(w.buffer[:len(block)])
+		writtenCount += count
+		w.remainingCount -= int64(count)
+		if err != nil {
+			return writtenCount, err
+		}
+	}
+	return writtenCount, nil
 }
 
 type columnReader struct {

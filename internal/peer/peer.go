@@ -320,6 +320,8 @@ func (p *Peer) serveStream(exchange *transport.Stream, request protocol.Message)
 		p.serveRead(exchange, request)
 	case *protocol.ReadBatchRequest:
 		p.serveReadBatch(exchange, request)
+	case *protocol.ColumnRequest:
+		p.serveColumns(exchange, request)
 	default:
 		// The connection closes whatever the result.
 		_ = exchange.WriteMessage(protocol.NewError(protocol.CodeInvalid, "%s is not a data request", protocol.GetMessageName(request)))

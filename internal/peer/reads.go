@@ -2,6 +2,7 @@ package peer
 
 import (
 	"io"
+	"time"
 
 	"custody/internal/core/holder"
 	"custody/internal/network/stream"
@@ -9,11 +10,20 @@ import (
 	"custody/internal/protocol"
 )
 
+// readExchange is the part of a *transport.Stream that answers use.
+type readExchange interface {
+	stream.Exchange
+	Flush() error
+	SetStallTimeout(time.Duration)
+}
+
 // readConnection passes the answers of the holder.ReadServer to the goroutine of a reader's connection.
 type readConnection struct {
-	peer     *Peer
-	exchange *transport.Stream
-	answers  chan pendingAnswer // The server gives one answer at a time.
+	peer         *Peer
+	exchange     readExchange
+	isForColumns bool
+	answers      chan pendingAnswer // The server gives one answer at a time.
+	writer       pacedWriter        // All bodies share it, so that it also flushes a slow series of small ones.
 }
 
 type pendingAnswer struct {
@@ -21,8 +31,11 @@ type pendingAnswer struct {
 	done func(holder.ReadDelivery)
 }
 
-func (p *Peer) newReadConnection(exchange *transport.Stream) readConnection {
-	return readConnection{p, exchange, make(chan pendingAnswer, 1)}
+func (p *Peer) newReadConnection(exchange readExchange) *readConnection {
+	flush := func() { _ = exchange.Flush() } // The next write returns the error again.
+	return &readConnection{
+		peer: p, exchange: exchange, answers: make(chan pendingAnswer, 1), writer: pacedWriter{getRate: p.getReadRate, flush: flush},
+	}
 }
 
 func (p *Peer) announceRead(announcement protocol.ReadAnnouncement) {
@@ -42,39 +55,45 @@ func (p *Peer) serveRead(exchange *transport.Stream, request *protocol.ReadReque
 
 func (p *Peer) serveReadBatch(exchange *transport.Stream, request *protocol.ReadBatchRequest) {
 	connection := p.newReadConnection(exchange)
+	connection.answerObjects(len(request.Objects), func() *protocol.Error { return p.node.Reads.ServeReadBatch(request, connection.queueAnswer) })
+}
+
+// answerObjects runs startAnswers as an event, and sends its refusal or else the objectCount answers that follow.
+func (c *readConnection) answerObjects(objectCount int, startAnswers func() *protocol.Error) {
 	var refusal *protocol.Error
-	if p.host.Run(func() { refusal = p.node.Reads.ServeReadBatch(request, connection.queueAnswer) }); refusal != nil {
-		_ = exchange.WriteMessage(refusal) // The connection closes whatever the result.
+	c.peer.host.Run(func() { refusal = startAnswers() })
+	if refusal != nil {
+		_ = c.exchange.WriteMessage(refusal) // The connection closes whatever the result.
 		return
 	}
 	answeredCount := 0
-	stream.ServeReadBatch(exchange, len(request.Objects), func(part stream.Exchange, _ int) {
-		connection.answerObject(part)
+	stream.ServeReadBatch(c.exchange, objectCount, func(part stream.Exchange, _ int) {
+		c.answerObject(part)
 		answeredCount++
 	})
-	if answeredCount < len(request.Objects) {
-		connection.deliverNext(func(holder.ReadAnswer) holder.ReadDelivery { return holder.ReadDelivery{IsDisconnected: true} })
+	if answeredCount < objectCount {
+		c.deliverNext(func(holder.ReadAnswer) holder.ReadDelivery { return holder.ReadDelivery{IsDisconnected: true} })
 	}
 }
 
 // queueAnswer is a holder.ReadResponder.
-func (c readConnection) queueAnswer(answer holder.ReadAnswer, done func(holder.ReadDelivery)) {
+func (c *readConnection) queueAnswer(answer holder.ReadAnswer, done func(holder.ReadDelivery)) {
 	c.answers <- pendingAnswer{answer, done}
 }
 
 // answerObject returns when one object has its reply, or the peer stops.
-func (c readConnection) answerObject(exchange stream.Exchange) {
+func (c *readConnection) answerObject(exchange stream.Exchange) {
 	for needsAnswer := true; needsAnswer; {
 		needsAnswer = c.deliverNext(func(answer holder.ReadAnswer) holder.ReadDelivery {
 			if answer.StallTimeout > 0 {
 				c.exchange.SetStallTimeout(answer.StallTimeout)
 			}
-			return c.peer.sendAnswer(exchange, answer, c.flushOutput)
+			return c.sendAnswer(exchange, &answer)
 		})
 	}
 }
 
-func (c readConnection) deliverNext(send func(holder.ReadAnswer) holder.ReadDelivery) (needsAnswer bool) {
+func (c *readConnection) deliverNext(send func(holder.ReadAnswer) holder.ReadDelivery) (needsAnswer bool) {
 	select {
 	case pending := <-c.answers:
 		delivery := send(pending.ReadAnswer)
@@ -85,26 +104,24 @@ func (c readConnection) deliverNext(send func(holder.ReadAnswer) holder.ReadDeli
 	}
 }
 
-func (p *Peer) sendAnswer(exchange stream.Exchange, answer holder.ReadAnswer, flush func()) (delivery holder.ReadDelivery) {
-	switch {
-	case answer.Refusal != nil:
+func (c *readConnection) sendAnswer(exchange stream.Exchange, answer *holder.ReadAnswer) holder.ReadDelivery {
+	if answer.Refusal != nil {
 		stream.Reply(exchange, answer.Refusal)
-	case !answer.HasCopy:
-		stream.Reply(exchange, answer.Header)
-	default:
-		ref := answer.Header.Location.Copy
-		writer := &pacedWriter{rate: answer.Rate, getRate: p.getReadRate, flush: flush}
-		isAnswered, err := stream.ServeRead(exchange, answer.Header, func(destination io.Writer) error {
-			writer.destination = destination
-			return p.readPacer.paceBody(ref.Object, writer, func(paced io.Writer) error {
-				err := p.disk.store.CopyRange(paced, p.getGroup(ref.Object), ref, answer.Offset, answer.Header.Length)
-				p.saveDamage(ref, protocol.GetCode(err))
-				return err
-			})
-		})
-		delivery = holder.ReadDelivery{CopyErr: err, NeedsAnswer: !isAnswered, ByteCount: writer.byteCount}
+		return holder.ReadDelivery{}
 	}
-	return delivery
+	serveBody := stream.ServeRead
+	if c.isForColumns {
+		serveBody = serveColumn
+	}
+	c.writer.rate, c.writer.isForDerivation, c.writer.byteCount = answer.Rate, answer.IsForDerivation, 0
+	isAnswered, err := serveBody(exchange, answer.Header, func(destination io.Writer) error {
+		if !answer.HasCopy {
+			return nil
+		}
+		c.writer.destination = destination
+		return c.peer.readPacer.paceBody(answer.Header.Location.Copy.Object, &c.writer, func(paced io.Writer) error { return c.peer.writeBody(paced, answer) })
+	})
+	return holder.ReadDelivery{CopyErr: err, NeedsAnswer: !isAnswered, ByteCount: c.writer.byteCount}
 }
 
 // saveDamage returns once the damage that a read has found is durable, so that a restart cannot hide what the reader is told.
@@ -113,10 +130,6 @@ func (p *Peer) saveDamage(ref protocol.CopyRef, code protocol.Code) {
 		p.host.Run(func() { p.node.Holder.Scrubber.ReportDamage(code, ref) })
 		_ = p.disk.saveDamageRecord() // The maintenance repeats and logs a failed write.
 	}
-}
-
-func (c readConnection) flushOutput() {
-	_ = c.exchange.Flush() // The next write returns the error again.
 }
 
 func (p *Peer) getReadRate() (readRate int64) {

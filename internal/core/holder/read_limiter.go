@@ -22,15 +22,16 @@ const (
 type readSlot uint8
 
 const (
-	slotRead      readSlot = iota
-	slotBatch              // So that batches take no slot from single reads.
-	slotLargeBody          // So that slow readers cannot occupy all buffers.
+	slotRead       readSlot = iota
+	slotBatch               // So that batches take no slot from single reads.
+	slotLargeBody           // So that slow readers cannot occupy all buffers.
+	slotDerivation          // So that repair and reads cannot keep each other out.
 )
 
 var readSlotLimits = [...]struct {
 	count       int
 	description string
-}{slotRead: {1024, "reads"}, slotBatch: {16, "read batches"}, slotLargeBody: {128, "large reads"}}
+}{slotRead: {1024, "reads"}, slotBatch: {16, "read batches"}, slotLargeBody: {128, "large reads"}, slotDerivation: {128, "derivations"}}
 
 // readLimiter decides which reads a holder admits. On a link with a limit, those are as many as the
 // rate that it leaves them can keep moving, and one document gets at most half of them.
@@ -52,6 +53,27 @@ func (l *readLimiter) acquireSlot(slot readSlot) error {
 }
 
 func (l *readLimiter) releaseSlot(slot readSlot) { l.slotCounts[slot]-- }
+
+// admitColumns acquires the slot of a request, or returns the reason for a refusal. A client's columns count as reads.
+//
+// Derivations are admitted however many reads run, or a popular holder could never be a source. Together they take turns
+// as one document does, so their number is limited to what half of readRate keeps moving.
+func (l *readLimiter) admitColumns(request *protocol.ColumnRequest, readRate int64) (readSlot, error) {
+	slot, runningCount := slotDerivation, int64(l.slotCounts[slotDerivation])
+	var err error
+	switch {
+	case request.Transfer == 0 && len(request.Columns) == 1:
+		slot, err = slotRead, l.checkRate(request.Columns[0].Object, readRate)
+	case request.Transfer == 0:
+		slot = slotBatch
+	case readRate > 0 && runningCount >= max(readRate/2/minReadRate, 1):
+		err = protocol.NewError(protocol.CodeOverloaded, "%d derivations use their share of the %d bytes per second that the holder's uplink has for reads", runningCount, readRate)
+	}
+	if err != nil {
+		return slot, err
+	}
+	return slot, l.acquireSlot(slot)
+}
 
 // getStallTimeout returns ReadAnswer.StallTimeout for a body of length bytes that was just admitted.
 func (l *readLimiter) getStallTimeout(length int64) time.Duration {

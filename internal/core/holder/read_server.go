@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"slices"
 	"time"
 
 	"custody/internal/core/bandwidth"
@@ -26,6 +27,10 @@ type ReadAnswer struct {
 	Rate    int64 // ReadServer.GetRate, to which the responder must hold all bodies together.
 	// StallTimeout replaces the stall timeout of the connection, unless it is 0.
 	StallTimeout time.Duration
+	// Key is zero unless the body is a member's column: the copy, padded to Header.Size and encrypted under Key.
+	Key protocol.MemberKey
+	// IsForDerivation makes the body share one turn with those of all other derivations, without the burst that reads have.
+	IsForDerivation bool
 }
 
 // ReadDelivery is the result of sending a ReadAnswer.
@@ -65,6 +70,12 @@ type confirmation struct {
 	size                  int64
 	remainingHoldDuration time.Duration
 	err                   error
+	key                   protocol.MemberKey
+	isForDerivation       bool
+}
+
+func repeatRefusal(refusal error, count int) []confirmation {
+	return slices.Repeat([]confirmation{{err: refusal}}, count)
 }
 
 // NewReadServer returns the server of the copies of h.
@@ -101,41 +112,41 @@ func (s *ReadServer) ServeReadBatch(request *protocol.ReadBatchRequest, respond 
 	if objectCount == 0 || objectCount > protocol.MaxReadBatchCount {
 		return protocol.NewError(protocol.CodeInvalid, "read batch has %d objects, expected 1 to %d", objectCount, protocol.MaxReadBatchCount)
 	}
-	confirmations, remainingCount := make([]confirmation, objectCount), objectCount
-	refusal := s.limiter.acquireSlot(slotBatch)
-	var answerFrom func(index int)
-	answerFrom = func(index int) {
-		single := &protocol.ReadRequest{Object: request.Objects[index], Length: request.Length}
-		s.answerRead(single, confirmations[index], 0, respond, func(delivery ReadDelivery) {
-			if index+1 < objectCount && !delivery.IsDisconnected {
-				answerFrom(index + 1)
-			} else if refusal == nil {
-				s.limiter.releaseSlot(slotBatch)
-			}
-		})
+	reads := make([]protocol.ReadRequest, objectCount)
+	for index, object := range request.Objects {
+		reads[index] = protocol.ReadRequest{Object: object, Length: request.Length}
 	}
-	if refusal != nil {
-		for index := range confirmations {
-			confirmations[index].err = refusal
-		}
-		answerFrom(0)
+	if refusal := s.limiter.acquireSlot(slotBatch); refusal != nil {
+		s.answerInOrder(reads, repeatRefusal(refusal, objectCount), respond, func() {})
 		return nil
 	}
+	confirmations, remainingCount := make([]confirmation, objectCount), objectCount
 	for index, object := range request.Objects {
 		s.confirmRead(object, nil, func(confirmed confirmation) {
 			confirmations[index] = confirmed
 			remainingCount--
 			if remainingCount == 0 {
-				answerFrom(0)
+				s.answerInOrder(reads, confirmations, respond, func() { s.limiter.releaseSlot(slotBatch) })
 			}
 		})
 	}
 	return nil
 }
 
+// answerInOrder runs done after the last answer, or when the reader has disconnected.
+func (s *ReadServer) answerInOrder(reads []protocol.ReadRequest, confirmations []confirmation, respond ReadResponder, done func()) {
+	s.answerRead(&reads[0], confirmations[0], 0, respond, func(delivery ReadDelivery) {
+		if len(reads) > 1 && !delivery.IsDisconnected {
+			s.answerInOrder(reads[1:], confirmations[1:], respond, done)
+		} else {
+			done()
+		}
+	})
+}
+
 func (s *ReadServer) confirmAndAnswer(request *protocol.ReadRequest, retryLimit int, respond ReadResponder, done func(ReadDelivery)) {
 	answer := func(confirmed confirmation) { s.answerRead(request, confirmed, retryLimit, respond, done) }
-	if request.KeptVersion != 0 {
+	if request.KeptVersion != 0 && !request.Object.IsParity() {
 		s.confirmKeptRead(request, answer)
 	} else {
 		s.confirmRead(request.Object, s.takeAnnouncedRead(request), answer)
@@ -153,7 +164,9 @@ func (s *ReadServer) answerRead(request *protocol.ReadRequest, confirmed confirm
 		s.sendCopy(request, confirmed, respond, func(delivery ReadDelivery) {
 			switch {
 			case !delivery.NeedsAnswer:
-				s.counters.ServedCount++
+				if !confirmed.isForDerivation {
+					s.counters.ServedCount++
+				}
 				done(delivery)
 			case protocol.GetCode(delivery.CopyErr) == protocol.CodeSuperseded && retryLimit > 0:
 				s.confirmAndAnswer(request, retryLimit-1, respond, done)
@@ -166,7 +179,10 @@ func (s *ReadServer) answerRead(request *protocol.ReadRequest, confirmed confirm
 
 func (s *ReadServer) sendCopy(request *protocol.ReadRequest, confirmed confirmation, respond ReadResponder, done func(ReadDelivery)) {
 	offset, length := clampRange(request, confirmed.size)
-	releaseBody, err := s.limiter.admitBody(request.Object, length, s.GetRate())
+	releaseBody, err := func() {}, error(nil)
+	if !confirmed.isForDerivation { // admitColumns has counted the whole request.
+		releaseBody, err = s.limiter.admitBody(request.Object, length, s.GetRate())
+	}
 	if err != nil {
 		done(ReadDelivery{CopyErr: err, NeedsAnswer: true})
 		return
@@ -175,7 +191,11 @@ func (s *ReadServer) sendCopy(request *protocol.ReadRequest, confirmed confirmat
 		s.measureUsage()
 	}
 	header := &protocol.ReadHeader{Location: confirmed.location, Size: confirmed.size, Length: length, RemainingHoldDuration: confirmed.remainingHoldDuration}
-	respond(ReadAnswer{Header: header, HasCopy: true, Offset: offset, Rate: s.GetRate(), StallTimeout: s.limiter.getStallTimeout(length)}, func(delivery ReadDelivery) {
+	answer := ReadAnswer{
+		Header: header, HasCopy: true, Offset: offset, Rate: s.GetRate(), StallTimeout: s.limiter.getStallTimeout(length),
+		Key: confirmed.key, IsForDerivation: confirmed.isForDerivation,
+	}
+	respond(answer, func(delivery ReadDelivery) {
 		releaseBody()
 		s.counters.ServedByteCount += uint64(delivery.ByteCount)
 		if code := protocol.GetCode(delivery.CopyErr); code == protocol.CodeMissing || code == protocol.CodeCorrupt {

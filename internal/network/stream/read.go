@@ -61,8 +61,12 @@ func (b *readBody) Close() error {
 // If source fails before its first byte, nothing is sent, isAnswered is false, and the caller must answer again.
 // If it fails later, the reader learns the error's protocol.Code.
 func ServeRead(exchange Exchange, header *protocol.ReadHeader, source Source) (isAnswered bool, err error) {
+	return serveBody(exchange, header, header.Length, source)
+}
+
+func serveBody(exchange Exchange, header protocol.Message, length int64, source Source) (isAnswered bool, err error) {
 	writer := bodyWriter{output: exchange, preamble: header}
-	if err = writer.writeBody(header.Length, source); err != nil && writer.preamble != nil {
+	if err = writer.writeBody(length, source); err != nil && writer.preamble != nil {
 		return false, err
 	}
 	if writer.writePreamble() {

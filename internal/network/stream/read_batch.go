@@ -36,7 +36,7 @@ func RequestReadBatch(
 	return nil
 }
 
-// ServeReadBatch answers a ReadBatchRequest. answer must end each part as it would the exchange of a ReadRequest.
+// ServeReadBatch answers a ReadBatchRequest or a ColumnRequest. answer must end each part as it would the exchange of a ReadRequest.
 func ServeReadBatch(exchange Exchange, objectCount int, answer func(part Exchange, index int)) {
 	part := &exchangePart{Exchange: exchange}
 	for index := range objectCount {

@@ -3,6 +3,7 @@
 //	transfer: → StreamHeader, one body per label    ← [RejectedObjects,] Outcome or Error
 //	read:     → ReadRequest                         ← ReadHeader and a body, or Error
 //	reads:    → ReadBatchRequest                    ← the reply of a read for each object
+//	columns:  → ColumnRequest                       ← for each column, ColumnHeader and a body, or Error
 //
 //	body:  chunks whose lengths add up to the size that the message announced
 //	chunk: big-endian length u32 and the bytes; or 0x80000000 plus a protocol.Code, which ends the body early

@@ -196,6 +196,49 @@ func TestReadBatchRefusesBodyAboveRequestedLength(t *testing.T) {
 	}
 }
 
+func TestColumnsContinueAfterARefusalARedirectAndAnAbort(t *testing.T) {
+	moved := protocol.NewError(protocol.CodeSuperseded, "wiped")
+	sources := []Source{createSource("a column", nil), createSource("col", moved), createSource("", moved), createSource("", nil), createSource("the last", nil)}
+	lengths := []int64{8, 8, 8, 0, 8}
+	holder := createExchange()
+	ServeReadBatch(holder, len(sources), func(part Exchange, index int) {
+		if isAnswered, err := ServeColumn(part, &protocol.ColumnHeader{Length: lengths[index]}, sources[index]); !isAnswered {
+			Reply(part, protocol.ConvertError(err))
+		}
+	})
+	client := holder.createRemoteSide()
+	reader := RequestColumns(client, &protocol.ColumnRequest{Columns: make([]protocol.ColumnRef, len(sources)), Length: -1})
+	var results []string
+	for range sources {
+		var contents []byte
+		_, body, err := reader.NextColumn()
+		if err == nil {
+			contents, err = io.ReadAll(body)
+		}
+		results = append(results, string(contents)+" "+protocol.GetCode(err).String())
+	}
+	reader.Close()
+	if expected := []string{"a column ok", "col superseded", " superseded", " ok", "the last ok"}; !slices.Equal(results, expected) {
+		t.Errorf("results are %q, expected %q", results, expected)
+	}
+	if !client.isReleased || !holder.isReleased {
+		t.Error("the connection is not reusable")
+	}
+}
+
+func TestColumnAboveTheRequestedLengthFailsTheExchange(t *testing.T) {
+	client := createExchange(&protocol.ColumnHeader{Length: 9}, &protocol.ColumnHeader{})
+	reader := RequestColumns(client, &protocol.ColumnRequest{Columns: make([]protocol.ColumnRef, 2), Length: 8})
+	for index := range 2 {
+		if _, _, err := reader.NextColumn(); protocol.GetCode(err) != protocol.CodeInvalid {
+			t.Errorf("column %d has error %v, expected code invalid", index, err)
+		}
+	}
+	if reader.Close(); client.isReleased || !client.isClosed {
+		t.Error("the connection is not closed")
+	}
+}
+
 func FuzzBodies(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 2, 'a', 'b', 0x80, 0, 0, 16}, int64(2))
 	f.Add([]byte{0, 0, 0, 9, 'a'}, int64(-1))
