@@ -1,0 +1,87 @@
+// Package repairplan decides which parity a group computes and removes next. It is a pure function of what the leader has read
+// from its ledger. A plan affects only progress: the ledger checks every command that results from it.
+//
+//	plan.go     PlanWork, and the order of the work
+//	stripe.go   what one stripe needs
+//	packing.go  which documents share a stripe, and when that is decided anew
+//	job.go      the jobs of one derivation, and their form in the log
+//	budget.go   the pace of repair
+package repairplan
+
+import (
+	"cmp"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// NewDocument is an available document that is in no stripe.
+type NewDocument struct {
+	Document
+	// IsDue means that the document may not wait for further stores to fill its stripe.
+	IsDue bool
+	// IsBacklog means that no recent store or waiting client accounts for the cost of its stripe, which therefore counts as repair.
+	IsBacklog bool
+}
+
+// Group is the input of PlanWork.
+type Group struct {
+	Stripes   []Stripe // Without CompactsStripes, the complete ones may be omitted.
+	Documents []NewDocument
+	// MayCreateStripes is false while the archive has too few holders to protect a document.
+	MayCreateStripes bool
+	// CompactsStripes also replaces the stripes that waste space or have a deleted member.
+	// The leader sets it only from time to time, so that one restriping covers many deletes and stores.
+	CompactsStripes bool
+}
+
+// Row names a parity object.
+type Row struct {
+	Stripe protocol.StripeID
+	Slot   protocol.Slot
+}
+
+// Plan is the work that a group needs.
+type Plan struct {
+	Jobs           []Job // The most important first.
+	RemovedStripes []protocol.StripeID
+	SurplusRows    []Row
+}
+
+// PlanWork returns the jobs in the order of their kinds. Fills that a delete awaits lead, and then those with the fewest spare shards.
+func PlanWork(group Group) (plan Plan) {
+	for index := range group.Stripes {
+		stripe := &group.Stripes[index]
+		if stripe.IsDeferred {
+			continue
+		}
+		if stripe.IsRemovable {
+			plan.RemovedStripes = append(plan.RemovedStripes, stripe.ID)
+			continue
+		}
+		for slot := range stripe.getHealth().surplus.IterateSlots() {
+			plan.SurplusRows = append(plan.SurplusRows, Row{stripe.ID, slot})
+		}
+		if job, isNeeded := stripe.PlanRepair(); isNeeded {
+			plan.Jobs = append(plan.Jobs, job)
+		}
+	}
+	if group.MayCreateStripes {
+		plan.Jobs = slices.Concat(plan.Jobs, planNewStripes(group.Documents), planRestriping(group.Stripes, group.CompactsStripes))
+	}
+	slices.SortStableFunc(plan.Jobs, func(left, right Job) int {
+		return cmp.Or(cmp.Compare(left.Kind, right.Kind), compareTrueFirst(left.IsUnbudgeted, right.IsUnbudgeted), cmp.Compare(left.spareCount, right.spareCount))
+	})
+	return plan
+}
+
+func compareTrueFirst(left, right bool) int {
+	switch {
+	case left == right:
+		return 0
+	case left:
+		return -1
+	default:
+		return 1
+	}
+}
