@@ -221,7 +221,7 @@ func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead, markReply f
 	})
 }
 
-// refuseStrandedReads confirms in one majority round which documents are on a holder that answers no ping, and are not known to be lost.
+// refuseStrandedReads confirms in one majority round which documents are on a holder that answers no ping, and are neither striped nor known to be lost.
 func (b *BulkReader) refuseStrandedReads(holder PeerID, reads []*bulkRead) {
 	c, first := b.client, reads[0].object
 	cause := c.checkPresence(b.ctx, holder, first.id)
@@ -233,7 +233,7 @@ func (b *BulkReader) refuseStrandedReads(holder PeerID, reads []*bulkRead) {
 	c.session.RunEvent(func() {
 		for _, read := range reads {
 			router.ConfirmLocation(read.object.id, c.options.Timeout, func(location protocol.Location, err error) {
-				if err == nil && location.Holder == holder && location.Damage == CodeOK {
+				if err == nil && location.Holder == holder && location.Damage == CodeOK && !location.IsStriped {
 					stranded <- read
 				} else {
 					stranded <- nil

@@ -19,7 +19,8 @@ type GetOptions struct {
 	// UnlessVersion, if not zero, makes Get return ErrNotModified if a witness majority confirms
 	// that this version is current and records no damage. The holder is then not asked.
 	UnlessVersion Version
-	// NoWait refuses the read within a second if its holder or a majority of its witnesses is known to be away, or the holder is overloaded.
+	// NoWait refuses the read within a second if a majority of its witnesses is known to be away, if the holder is overloaded,
+	// or if the holder is known to be away and the document cannot be decoded.
 	NoWait bool
 }
 
@@ -41,7 +42,9 @@ type Reader struct {
 	Offset int64 // The first byte that Read returns.
 	Length int64 // The number of bytes that Read returns.
 
+	header    *sealing.Header
 	plaintext io.Reader // Nil after Close.
+	readCount int64     // The bytes that Read has returned.
 	source    *sealedReader
 }
 
@@ -53,18 +56,35 @@ func (c *Client) Get(ctx context.Context, name string, options GetOptions) (*Rea
 }
 
 // Read implements io.Reader, and returns only authenticated bytes. It continues at the new holder
-// if the document moves. If that is impossible because the document was overwritten or
+// if the document moves, and by decoding if the holder fails. If that is impossible because the document was overwritten or
 // deleted, the code is CodeSuperseded; a new Get then reads the current version.
 func (r *Reader) Read(buffer []byte) (int, error) {
 	if r.plaintext == nil {
 		return 0, wrapError("get", r.Name, classifyError(CodeInvalid, fs.ErrClosed, "Read was called after Close"))
 	}
 	r.source.startsNewCall = true
-	count, err := r.plaintext.Read(buffer)
+	count, err := r.readPlaintext(buffer)
 	if err != nil && err != io.EOF { //nolint:errorlint // io.Reader returns io.EOF unwrapped.
 		err = wrapError("get", r.Name, err)
 	}
 	return count, err
+}
+
+// readPlaintext requests a chunk that fails its authentication again, for as long as other peers may have it.
+func (r *Reader) readPlaintext(buffer []byte) (int, error) {
+	for {
+		count, err := r.plaintext.Read(buffer)
+		r.readCount += int64(count)
+		if !r.source.rejectBytes(err) {
+			return count, err
+		}
+		offset, length := r.Offset+r.readCount, r.Length-r.readCount
+		r.source.position, r.source.end = r.header.LocateRange(offset, length)
+		r.plaintext = r.header.NewReader(r.source, offset, length)
+		if count > 0 {
+			return count, nil
+		}
+	}
 }
 
 // WriteTo implements io.WriterTo, so that io.Copy allocates no buffer.

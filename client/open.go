@@ -13,7 +13,7 @@ import (
 
 // Client.Get and BulkReader.Get both read through openDocument, in two steps:
 //
-//  1. openObject obtains the start of the current version's sealed object, or the reason why its holder does not serve it.
+//  1. openObject obtains the start of the current version's sealed object, or the reason why it is unavailable.
 //  2. newReader turns that object into the plaintext of the requested range.
 
 // prefetchSize is the number of sealed bytes that a read obtains before it returns: any header and the first chunk.
@@ -25,7 +25,7 @@ const wholeObjectLength = protocol.MaxObjectSize
 type prefetchResult struct {
 	version Version // Zero unless the batch has supplied prefix.
 	prefix  []byte  // The first sealed bytes of version.
-	refusal error   // Nil unless the document is on an absent holder.
+	refusal error   // Nil unless the document is on an absent holder, and in no stripe.
 }
 
 func (p prefetchResult) isEmpty() bool { return p.version == 0 && p.refusal == nil }
@@ -68,10 +68,11 @@ func (c *Client) openDocument(ctx context.Context, object target, options GetOpt
 		switch {
 		case prefetched.version != 0: // A read of its own finds the current version, or the cause of the failure.
 			return c.openDocument(ctx, object, options, prefetchResult{})
-		case !errors.Is(err, operation.ErrVersionReplaced):
+		case errors.Is(err, operation.ErrVersionReplaced):
+			source.discardVersion()
+		case !source.rejectBytes(err):
 			return nil, err
 		}
-		source.discardVersion()
 	}
 }
 
@@ -136,7 +137,7 @@ func newReader(source *sealedReader, opened openedObject, options GetOptions) (*
 	}
 	return &Reader{
 		Info:   Info{Name: source.object.name, ObjectID: source.object.id, Version: source.version, Attributes: header.Attributes},
-		Offset: offset, Length: length, source: source,
+		Offset: offset, Length: length, header: header, source: source,
 		plaintext: header.NewReader(io.MultiReader(bytes.NewReader(opened.prefix[min(start, prefixSize):]), source), offset, length),
 	}, nil
 }

@@ -11,8 +11,8 @@ import (
 	"custody/internal/protocol"
 )
 
-// sealedReader reads a range of one version of a sealed object, from whichever peer holds it.
-// It is the operation.Downloader of its read, and runs each exchange on the goroutine of its caller.
+// sealedReader reads a range of one version of a sealed object, from whichever peer holds it, or by decoding.
+// It is the operation.Downloader of its read, and runs each exchange with a holder on the goroutine of its caller.
 type sealedReader struct {
 	client  *Client
 	ctx     context.Context
@@ -32,13 +32,15 @@ type sealedReader struct {
 	position int64
 	end      int64
 	body     io.ReadCloser   // Nil between requests.
-	exchange *exchangeHandle // Of body.
+	exchange *exchangeHandle // Of body, unless that is decoded.
+	openErr  error           // Of the latest request.
 }
 
 // readStep is an exchange to run or, if runExchange is nil, the result of a request.
 type readStep struct {
 	runExchange func()
 	header      *protocol.ReadHeader
+	decoding    *operation.Decoding // Nil if the holder sends the bytes.
 	err         error
 }
 
@@ -50,7 +52,7 @@ func (r *sealedReader) confirmVersion() (Version, error) {
 	r.steps = make(chan readStep, 1)
 	r.client.session.RunEvent(func() {
 		r.prepareRead()
-		r.read.Confirm(r.queueResult)
+		r.read.Confirm(func(header *protocol.ReadHeader, err error) { r.steps <- readStep{header: header, err: err} })
 	})
 	step := r.awaitStep()
 	if step.err != nil || step.header.Location.Damage != CodeOK {
@@ -77,7 +79,21 @@ func (r *sealedReader) discardVersion() {
 	r.retryCause = protocol.NewError(CodeSuperseded, "the document was overwritten during each attempt")
 }
 
-func (r *sealedReader) openBody() error {
+// rejectBytes reports whether cause is a failed authentication, and other peers may have the right bytes. The range is then empty.
+func (r *sealedReader) rejectBytes(cause error) (mayRetry bool) {
+	if GetCode(cause) != CodeCorrupt || r.openErr != nil {
+		return false
+	}
+	r.closeBody()
+	r.position, r.end, mayRetry = 0, 0, r.read == nil // Without a read, a batch has supplied the bytes.
+	if r.read != nil {
+		r.client.session.RunEvent(func() { mayRetry = r.read.RejectBytes(cause) })
+	}
+	return mayRetry
+}
+
+func (r *sealedReader) openBody() (err error) {
+	defer func() { r.openErr = err }()
 	if err := r.client.checkActive(r.ctx); err != nil {
 		return addContextError(r.ctx, cmp.Or(r.retryCause, err))
 	}
@@ -90,12 +106,23 @@ func (r *sealedReader) openBody() error {
 	for ; step.runExchange != nil; step = r.awaitStep() {
 		step.runExchange()
 	}
+	if step.decoding != nil {
+		r.closeBody()
+		r.body, step.err = r.client.openDecodedBody(step.decoding)
+	} else if step.err == nil && r.body != nil && step.header.Location.IsStriped && step.header.Length > prefetchSize {
+		r.body = r.client.watchBody(r.body, r.exchange, step.header.Location.Holder, r.isDecodable)
+	}
 	if step.err != nil {
 		r.closeBody()
 		return addContextError(r.ctx, step.err)
 	}
 	r.version, r.end = step.header.Location.Copy.Version, r.position+step.header.Length
 	return nil
+}
+
+func (r *sealedReader) isDecodable(ctx context.Context) bool {
+	record, err := r.client.fetchRecord(ctx, r.object)
+	return err == nil && record.IsDecodable
 }
 
 // startRequest must run as an event.
@@ -114,7 +141,7 @@ func (r *sealedReader) prepareRead() {
 }
 
 func (r *sealedReader) queueResult(header *protocol.ReadHeader, err error) {
-	r.steps <- readStep{header: header, err: err}
+	r.steps <- readStep{header: header, decoding: r.read.GetDecoding(), err: err}
 }
 
 func (r *sealedReader) awaitStep() readStep {
@@ -153,6 +180,16 @@ func (r *sealedReader) RequestCopy(peer PeerID, request *protocol.ReadRequest, d
 	return exchange
 }
 
+// RequestColumn implements operation.Downloader.
+func (r *sealedReader) RequestColumn(peer PeerID, request *protocol.ColumnRequest, done func(*protocol.ColumnHeader, error)) operation.Exchange {
+	return r.client.startColumnExchange(r.ctx, peer, request, func(header *protocol.ColumnHeader, err error) {
+		if err != nil && r.ctx.Err() != nil {
+			r.read.Cancel() // The peer is not at fault.
+		}
+		done(header, err)
+	})
+}
+
 // Read resumes a broken stream at its offset; if the copy is damaged, the new request says so.
 // It returns io.EOF only at the end of the range.
 func (r *sealedReader) Read(buffer []byte) (int, error) {
@@ -170,10 +207,7 @@ func (r *sealedReader) Read(buffer []byte) (int, error) {
 		if r.position += int64(count); r.position == r.end {
 			r.closeBody()
 		} else if err != nil {
-			r.closeBody()
-			if !errors.Is(r.ctx.Err(), context.Canceled) {
-				r.retryCause = protocol.NewError(CodeHolderUnreachable, "the stream from the holder ended at byte %d: %v", r.position, err)
-			}
+			r.handleBrokenBody(err)
 		}
 		if count > 0 {
 			return count, nil
@@ -183,6 +217,18 @@ func (r *sealedReader) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	return 0, nil
+}
+
+func (r *sealedReader) handleBrokenBody(cause error) {
+	decoded, isDecoded := r.body.(*decodedBody)
+	r.closeBody()
+	if errors.Is(r.ctx.Err(), context.Canceled) {
+		return
+	}
+	r.retryCause = protocol.NewError(CodeHolderUnreachable, "the stream ended at byte %d: %v", r.position, cause)
+	if isDecoded {
+		r.client.session.RunEvent(func() { decoded.reportFailure(r.read, cause) })
+	}
 }
 
 func (r *sealedReader) closeBody() {

@@ -47,6 +47,7 @@ func (r *readCall) cancelRead() {
 
 func (r *readCall) openFirstRange(cause error) {
 	r.read.Open(clientcore.Range{Length: 1}, cause, func(header *protocol.ReadHeader, err error) {
+		r.decodeBody()
 		if err == nil && r.rangeCount > 1 {
 			r.openSecondRange(header.Location.Copy.Version)
 		} else {
@@ -58,6 +59,7 @@ func (r *readCall) openFirstRange(cause error) {
 func (r *readCall) openSecondRange(version protocol.Version) {
 	first := r.body
 	r.read.Open(clientcore.Range{Offset: 1, Length: 1, Version: version}, nil, func(_ *protocol.ReadHeader, err error) {
+		r.decodeBody()
 		switch {
 		case errors.Is(err, clientcore.ErrVersionReplaced):
 			r.openFirstRange(protocol.ConvertError(err))

@@ -54,7 +54,7 @@ var routingMutations = []mutation{
 		original: "answer := d.newest.Objects[index]", replacement: "answer := d.reports[0].Objects[index]",
 	},
 	{
-		name: "announcement is the same for each request", file: "core/operation/read.go", tests: "AnnouncedConfirmation",
+		name: "announcement is the same for each request", file: "core/operation/holder_read.go", tests: "AnnouncedConfirmation",
 		original: "r.client.reactor.Random.Uint64())", replacement: "0)",
 	},
 	{
@@ -94,19 +94,19 @@ var routingMutations = []mutation{
 		original: "case d.IsSent():", replacement: "case d.IsSent() && protocol.GetCode(cause) != protocol.CodeDenied:",
 	},
 	{
-		name: "read mixes two versions", file: "core/operation/read.go", tests: "RangeOfAReplacedVersion",
+		name: "read mixes two versions", file: "core/operation/holder_read.go", tests: "RangeOfAReplacedVersion",
 		original: "r.selection.Version != location.Copy.Version:", replacement: "false:",
 	},
 	{
-		name: "redirect taken for the copy", file: "core/operation/read.go", tests: "FollowsTheRedirect",
+		name: "redirect taken for the copy", file: "core/operation/holder_read.go", tests: "FollowsTheRedirect",
 		original: "case location.Holder != r.peer:", replacement: "case false:",
 	},
 	{
-		name: "absence without a majority", file: "core/operation/read.go", tests: "DeposedLeaderDoesNotProveAbsence",
+		name: "absence without a majority", file: "core/operation/holder_read.go", tests: "DeposedLeaderDoesNotProveAbsence",
 		original: "r.confirmHolder(r.askHolder)", replacement: "r.failOpen(&protocol.Error{Code: protocol.CodeNotFound})",
 	},
 	{
-		name: "each call of a read has its own timeout", file: "core/operation/read.go", tests: "LateRange",
+		name: "each call of a read has its own timeout", file: "core/operation/holder_read.go", tests: "LateRange",
 		original: "query, r.retrier.getRemaining(),", replacement: "query, r.options.Timeout,",
 	},
 	{

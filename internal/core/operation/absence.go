@@ -80,8 +80,12 @@ func (c *Client) markAbsent(peer protocol.PeerID) {
 
 func (c *Client) recordLocation(location *protocol.Location) {
 	if location.IsHolderAbsent {
-		c.updateAbsence(location.Holder, func(evidence *absence, now reactor.Instant) { evidence.listedUntil = now + recentAbsenceAge })
+		c.markListed(location.Holder)
 	}
+}
+
+func (c *Client) markListed(peer protocol.PeerID) {
+	c.updateAbsence(peer, func(evidence *absence, now reactor.Instant) { evidence.listedUntil = now + recentAbsenceAge })
 }
 
 func (c *Client) recordAnswer(peer protocol.PeerID) {
@@ -123,6 +127,16 @@ func (c *Client) isAbsent(peer protocol.PeerID) bool {
 	evidence := c.absences[peer]
 	recentUntil := max(evidence.listedUntil, evidence.failedUntil)
 	return recentUntil != 0 && c.reactor.GetNow() < recentUntil+absenceLifetime
+}
+
+func (c *Client) isAbsentOrSuspect(peer protocol.PeerID) bool {
+	return c.isAbsent(peer) || c.isSuspect(peer)
+}
+
+// isStillAbsent is isAbsent for a peer that has not answered recently. The listing of one that has is probably outdated.
+func (c *Client) isStillAbsent(peer protocol.PeerID) bool {
+	evidence, now := c.absences[peer], c.reactor.GetNow()
+	return c.isAbsent(peer) && (evidence.returnedUntil <= now || evidence.failedUntil != 0)
 }
 
 // getPresenceWait returns how long callers wait for a ping that was sent at requestedAt.

@@ -46,6 +46,9 @@ type Client struct {
 	absences       map[protocol.PeerID]absence
 	presenceChecks map[protocol.PeerID]*presenceCheck
 	healingUntil   reactor.Instant // The end of the healPeriod.
+
+	lateDecodingCount int                                  // Of the reads that are decoding although their holder answers pings.
+	nextReportAt      map[protocol.GroupID]reactor.Instant // See reportFailedHolders.
 }
 
 // NewClient returns a Client without running operations.
@@ -59,12 +62,15 @@ func NewClient(config Config) *Client {
 		pings:       map[pingKey][]func(error){},
 
 		absences: map[protocol.PeerID]absence{}, presenceChecks: map[protocol.PeerID]*presenceCheck{},
+		nextReportAt: map[protocol.GroupID]reactor.Instant{},
 	}
 }
 
 func (c *Client) getGroup(object protocol.ObjectID) protocol.GroupID {
 	return object.GetGroup(c.table.GetArchive().GroupCount)
 }
+
+func (c *Client) usesParity() bool { return c.table.Orders.GetSettings().UsesParity() }
 
 func (c *Client) drawRequestID() (id protocol.RequestID) {
 	binary.BigEndian.PutUint64(id[:], c.reactor.Random.Uint64())

@@ -10,6 +10,9 @@ import (
 // ErrVersionReplaced is the cause, under CodeSuperseded, with which Read.Open fails if Range.Version is no longer current.
 var ErrVersionReplaced = errors.New("it was overwritten or deleted during the read")
 
+// ErrUndecodable is a cause of the failure of a read that has tried to decode. The code is that of the holder's failure.
+var ErrUndecodable = errors.New("parity cannot supply it")
+
 var errReplacementDenied = protocol.NewError(protocol.CodeDenied,
 	"the document exists, and role %s does not permit replacing it, even if it is lost: ask a writer, or choose another name", protocol.RoleDepositor)
 

@@ -126,7 +126,7 @@ func (c *Client) sharePing(key pingKey, done func(error)) {
 // AttemptExchange monitors an exchange that has no retry, such as a batched read. It returns nil if peer is suspect or absent.
 // Otherwise the caller runs the exchange, and passes its result to finish in a later event.
 func (c *Client) AttemptExchange(peer protocol.PeerID, exchange Exchange, stallTimeout time.Duration) (finish func(error)) {
-	if c.isSuspect(peer) || c.isAbsent(peer) {
+	if c.isAbsentOrSuspect(peer) {
 		return nil
 	}
 	m := c.startMonitor(peer, exchange, 0, stallTimeout)

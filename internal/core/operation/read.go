@@ -1,29 +1,28 @@
 package operation
 
 import (
-	"cmp"
-	"errors"
+	"fmt"
 	"time"
 
 	"custody/internal/core/reactor"
-	"custody/internal/core/routing"
 	"custody/internal/protocol"
 )
 
+// Decoding moves up to eight times the bytes of an ordinary read, so it would deepen an overload. A holder that refuses a read as
+// overloaded therefore never causes it. One that answers pings, but sends no reply to the read, does so only within these limits.
 const (
-	// maxMissCount is the number of redirects after which a read asks the leader to delay stores of the object.
-	maxMissCount = 3
-	// A read is refused once the confirmed holder has failed minHolderFailureCount times, over at least holderGracePeriod.
-	minHolderFailureCount = 2
-	holderGracePeriod     = 500 * time.Millisecond
-	// minConclusiveWait is the time without an answer after which a party counts as the cause of a timeout.
-	minConclusiveWait = 2 * time.Second
+	// lateHolderTimeout exceeds an election, for which the holder may be waiting.
+	lateHolderTimeout = 5 * time.Second
+	// maxLateDecodingCount is the number of such reads that one client decodes at a time.
+	maxLateDecodingCount = 2
 )
 
 // Downloader opens the data connections of one Read.
 type Downloader interface {
 	// RequestCopy sends request to peer, and passes the reply to done. The body that follows the header stays with the Downloader.
 	RequestCopy(peer protocol.PeerID, request *protocol.ReadRequest, done func(*protocol.ReadHeader, error)) Exchange
+	// RequestColumn is RequestCopy for one shard. Several run at once, and each body stays with its Exchange until that is cancelled.
+	RequestColumn(peer protocol.PeerID, request *protocol.ColumnRequest, done func(*protocol.ColumnHeader, error)) Exchange
 }
 
 // ReadOptions are the parameters of a Read.
@@ -32,7 +31,7 @@ type ReadOptions struct {
 	ViaPeer    protocol.PeerID // If not zero, the only peer to ask.
 	Timeout    time.Duration
 	Downloader Downloader
-	NoWait     bool // Refuse within a second if the holder or a witness majority is known to be away.
+	NoWait     bool // Refuse within a second if a witness majority is known to be away, or the holder is and the object cannot be decoded.
 }
 
 // Range selects bytes of a sealed object.
@@ -41,401 +40,187 @@ type Range struct {
 	Version        protocol.Version // Zero selects the current version.
 }
 
-// readState is the party for which a Read is waiting.
-type readState uint8
+// convertAbsence turns CodeNotFound into ErrVersionReplaced if the range selects a version.
+func (s Range) convertAbsence(err error) error {
+	if s.Version != 0 && protocol.GetCode(err) == protocol.CodeNotFound {
+		return s.newReplacedError()
+	}
+	return err
+}
 
-const (
-	awaitingGroup readState = iota
-	awaitingSlot
-	awaitingHolder
-	awaitingRetry
-)
+func (s Range) newReplacedError() error {
+	return ClassifyError(protocol.CodeSuperseded, ErrVersionReplaced, "version %d", s.Version)
+}
 
-// Read obtains ranges of one object from its recognized holder, one at a time.
-//
-//	Open → chooseHolder → locateHolder → askHolder → requestCopy → handleHeader → done
-//	                           ↑            ↑ ↑           │              │
-//	                           │            │ └── handleFailure          │
-//	                           └────────────┴──── followRedirect ←───────┘
-//
-// Only a majority-confirmed answer ends a read with a version or with CodeNotFound. All else selects the peer to ask.
+// Read obtains ranges of one object, one at a time. It asks the holder, and starts a decoder beside that request once the
+// copy seems unavailable. The first to succeed supplies the range, so a wrong guess about the holder costs only traffic.
 type Read struct {
-	client  *Client
-	options ReadOptions
-	group   protocol.GroupID
-	retrier retrier
+	client   *Client
+	options  ReadOptions
+	direct   *holderRead // Its retrier has the deadline of the Read.
+	failures sourceFailures
+	// copyErr is not nil once the holder has sent wrong bytes. The holder is then asked no more.
+	copyErr  error
+	decoding *Decoding // The result of the latest Open, or nil if the holder supplied it.
 
+	// The running Open.
 	selection Range
-	openedAt  reactor.Instant
 	done      func(*protocol.ReadHeader, error) // Nil unless an Open is running.
-	state     readState
-	enteredAt reactor.Instant
-	peer      protocol.PeerID   // The latest peer that was chosen.
-	monitor   *monitor          // Nil unless an exchange is running.
-	lastError error             // Why the previous attempt failed, or nil. A timeout may report it, so it is always a refusal.
-	location  protocol.Location // The latest hint or answer about the object.
-
-	cacheTimer, noWaitTimer *reactor.Timer // Nil until they are needed.
-
-	missCount      int
-	failureCount   int // Consecutive attempts in which the confirmed holder was unreachable.
-	firstFailureAt reactor.Instant
+	decoder   *decoder                          // Nil until the copy seems unavailable.
+	lateTimer *reactor.Timer
+	isLate    bool // The decoder counts in lateDecodingCount.
+	// Each error is nil until its party has failed.
+	holderErr, decoderErr error
 }
 
 // NewRead returns a Read whose deadline is options.Timeout from now.
 func (c *Client) NewRead(options ReadOptions) *Read {
-	return &Read{client: c, options: options, group: c.getGroup(options.Object), retrier: newRetrier(c.reactor, options.Timeout)}
+	r := &Read{client: c, options: options}
+	r.lateTimer = c.reactor.NewTimer(r.checkLateHolder)
+	r.replaceHolderRead(newRetrier(c.reactor, options.Timeout))
+	return r
+}
+
+func (r *Read) replaceHolderRead(deadline retrier) {
+	r.direct = &holderRead{client: r.client, options: r.options, group: r.client.getGroup(r.options.Object), retrier: deadline, onUnavailable: r.considerDecoding}
 }
 
 // RenewDeadline restarts the timeout and the backoff. Call it between two Opens, if the consumer has received bytes.
 func (r *Read) RenewDeadline(timeout time.Duration) {
-	r.retrier = newRetrier(r.client.reactor, timeout)
+	r.direct.retrier = newRetrier(r.client.reactor, timeout)
 }
 
-// Open passes to done the header of the Downloader's latest exchange, whose body has the bytes of selection.
-// cause is nil, or the reason for which the previous Open must be repeated. Open then waits for the backoff first.
+// Open passes to done the header of the bytes of selection. They are the body of the latest RequestCopy, unless GetDecoding is not nil.
+// cause is nil, or the reason for which the previous Open must be repeated. The holder is then asked after the backoff.
 func (r *Read) Open(selection Range, cause error, done func(*protocol.ReadHeader, error)) {
-	r.beginOpen(selection, done)
-	if cause == nil {
-		r.chooseHolder()
-	} else {
-		r.scheduleRetry(cause, r.chooseHolder)
+	previous, direct := r.decoding, r.direct
+	r.selection, r.done, r.decoding, r.decoder, r.holderErr, r.decoderErr = selection, done, nil, nil, nil, nil
+	if selection.Version == 0 {
+		r.copyErr = nil // Another version has another copy.
+	} else if previous != nil {
+		r.startDecoder([]protocol.StripeLayout{*previous.Stripe})
 	}
-}
-
-// Confirm is Open without a holder: the header has only the Location, which a majority has confirmed.
-func (r *Read) Confirm(done func(*protocol.ReadHeader, error)) {
-	r.beginOpen(Range{}, done)
-	r.confirmHolder(func(protocol.PeerID) {
-		r.client.suggestLocation(r.options.Object, r.location)
-		r.finishOpen(&protocol.ReadHeader{Location: r.location}, nil)
+	if r.copyErr != nil {
+		r.handleHolderResult(nil, r.copyErr)
+		return
+	}
+	r.lateTimer.Reset(min(r.client.reactor.ScaleTimeout(lateHolderTimeout), direct.retrier.getRemaining()/2))
+	direct.openRange(selection, cause, func(header *protocol.ReadHeader, err error) {
+		if r.direct == direct {
+			r.handleHolderResult(header, err)
+		}
 	})
 }
 
-func (r *Read) beginOpen(selection Range, done func(*protocol.ReadHeader, error)) {
-	r.selection, r.done, r.lastError, r.missCount, r.failureCount = selection, done, nil, 0, 0
-	r.openedAt = r.client.reactor.GetNow()
-	if r.options.NoWait {
-		r.noWaitTimer = r.client.reactor.RunAfter(noWaitPeriod, r.refuseIfAway)
+// Confirm is Open without bytes: the header has only the Location, which a majority has confirmed.
+func (r *Read) Confirm(done func(*protocol.ReadHeader, error)) { r.direct.confirmVersion(done) }
+
+// GetDecoding returns nil unless the latest Open has succeeded by decoding. The caller must then cancel each of its sources.
+func (r *Read) GetDecoding() *Decoding { return r.decoding }
+
+// RejectBytes records that the bytes of the latest Open have failed their authentication, so that later ones use other peers.
+// It reports whether there may be any.
+func (r *Read) RejectBytes(cause error) (mayRetry bool) {
+	if r.decoding != nil {
+		r.failures.recordWrongBytes(r.decoding)
+		r.client.ReportWrongStripe(r.direct.group, r.decoding.Stripe.ID)
+		return true
 	}
+	r.copyErr = cause
+	return r.isDecodingPossible()
 }
+
+// AvoidSource records that the body of a shard has broken off, so that later Opens prefer other shards.
+func (r *Read) AvoidSource(shard protocol.ObjectID) { r.failures.recordFailure(shard) }
 
 // Cancel ends a running Open with the error that names the party for which it was waiting. No Open may follow.
 func (r *Read) Cancel() {
-	if r.done != nil {
-		r.abortOpen(r.describeWait(), r.expireOpen)
+	r.direct.retrier.deadline = r.client.reactor.GetNow() // No decoder starts after the deadline.
+	if r.direct.cancelOpen(); r.done != nil {
+		r.decoder.expireDecoding()
 	}
 }
 
-func (r *Read) abortOpen(err error, finish func(error)) {
-	if r.monitor != nil {
-		r.monitor.cancelExchange(err)
-	}
-	finish(err)
+func (r *Read) isDecodingPossible() bool {
+	return r.direct.location.IsStriped && r.options.ViaPeer == 0 && !r.direct.retrier.isExpired()
 }
 
-func (r *Read) chooseHolder() {
-	if r.options.ViaPeer != 0 {
-		r.askViaPeer()
+func (r *Read) considerDecoding() {
+	if r.decoder == nil && r.isDecodingPossible() {
+		r.startDecoder(r.direct.location.StripeHints)
+	}
+}
+
+func (r *Read) checkLateHolder() {
+	switch isOverloaded := protocol.GetCode(r.direct.lastError) == protocol.CodeOverloaded; {
+	case r.decoder != nil:
+	case isOverloaded || r.direct.state == awaitingGroup || r.client.lateDecodingCount == maxLateDecodingCount:
+		r.lateTimer.Reset(probeInterval)
+	case r.isDecodingPossible():
+		r.isLate = true
+		r.client.lateDecodingCount++
+		r.startDecoder(nil)
+	}
+}
+
+func (r *Read) startDecoder(hints []protocol.StripeLayout) {
+	r.decoder = r.client.newDecoder(r.options, r.selection, &r.failures, r.direct.retrier.getRemaining(), r.handleDecoderResult)
+	r.decoder.startDecoding(hints)
+}
+
+func (r *Read) handleHolderResult(header *protocol.ReadHeader, err error) {
+	if code := protocol.GetCode(err); code != protocol.CodeHolderUnreachable && !isDamageCode(code) {
+		r.finishOpen(header, err)
 		return
 	}
-	r.location = r.client.holders.getLocation(r.options.Object)
-	if r.location.Holder != 0 && !r.client.isSuspect(r.location.Holder) {
-		r.cacheTimer = r.client.reactor.RunAfter(r.client.reactor.ScaleTimeout(cacheCheckDelay), r.checkCachedHolder)
-		r.askHolder(r.location.Holder)
+	r.considerDecoding()
+	r.holderErr = err
+	if r.decoder == nil || r.decoderErr != nil {
+		r.reportFailures()
+	}
+}
+
+func (r *Read) handleDecoderResult(decoding *Decoding, err error) {
+	switch code := protocol.GetCode(err); code {
+	case protocol.CodeOK:
+		if protocol.GetCode(r.direct.lastError) == protocol.CodeHolderUnreachable {
+			r.client.markAbsent(r.direct.peer) // The next read then need not wait for this holder.
+		}
+		r.decoding = decoding
+		r.finishOpen(decoding.getHeader(), nil)
+	case protocol.CodeNotFound, protocol.CodeUnrecovered, protocol.CodeSuperseded: // A majority has given this answer.
+		r.finishOpen(nil, err)
+	default:
+		r.decoderErr = err
+		if r.holderErr != nil {
+			r.reportFailures()
+		}
+	}
+}
+
+// reportFailures keeps the code of the holder's failure, which tells the caller whether waiting can help.
+func (r *Read) reportFailures() {
+	if r.decoderErr == nil {
+		r.finishOpen(nil, r.holderErr)
 	} else {
-		r.locateHolder()
+		r.finishOpen(nil, fmt.Errorf("%w; %w: %v", r.holderErr, ErrUndecodable, r.decoderErr)) //nolint:errorlint // Only holderErr may supply a code.
 	}
-}
-
-// askViaPeer asks the group first if the peer's address is unknown. The client then learns it only if the peer is the holder.
-func (r *Read) askViaPeer() {
-	r.peer, r.failureCount = r.options.ViaPeer, 1 // There is no second attempt, so allow the longer ping timeout of one.
-	if r.client.router.CanResolve(r.peer) {
-		r.askHolder(r.peer)
-		return
-	}
-	r.confirmHolder(func(holder protocol.PeerID) {
-		if r.client.router.CanResolve(r.peer) {
-			r.askHolder(r.peer)
-		} else {
-			r.followRedirect(holder)
-		}
-	})
-}
-
-// locateHolder asks one witness, and a majority only if that names no holder.
-func (r *Read) locateHolder() {
-	r.enterState(awaitingGroup)
-	query := &protocol.Locate{Object: r.options.Object, DelayStores: r.missCount >= maxMissCount}
-	routing.Call(r.client.router, r.group, query, r.retrier.getRemaining(), func(location *protocol.Location, err error) {
-		switch {
-		case !r.acceptAnswer(location, err):
-		case location.Holder == 0:
-			r.confirmHolder(r.askHolder)
-		default:
-			r.askHolder(location.Holder)
-		}
-	})
-}
-
-func (r *Read) confirmHolder(proceed func(holder protocol.PeerID)) {
-	r.enterState(awaitingGroup)
-	r.client.router.ConfirmLocation(r.options.Object, r.retrier.getRemaining(), func(location protocol.Location, err error) {
-		if r.acceptAnswer(&location, err) {
-			proceed(location.Holder)
-		}
-	})
-}
-
-// acceptAnswer reports whether the read continues after an answer of its group.
-func (r *Read) acceptAnswer(location *protocol.Location, err error) bool {
-	switch {
-	case r.done == nil:
-	case protocol.GetCode(err) == protocol.CodeNoMajority:
-		r.expireOpen(err)
-	case err != nil:
-		r.failOpen(err)
-	default:
-		r.location = *location
-		r.client.recordLocation(location)
-		return true
-	}
-	return false
-}
-
-// askHolder sends no request to an absent peer unless it answers a ping.
-func (r *Read) askHolder(peer protocol.PeerID) {
-	r.peer = peer
-	if !r.isPeerAbsent() {
-		r.acquireSlot()
-		return
-	}
-	r.enterState(awaitingHolder)
-	deadlineTimer := r.client.reactor.RunAfter(r.retrier.getRemaining(), r.Cancel)
-	r.client.CheckPresence(peer, r.options.Object, func(err error) {
-		deadlineTimer.Stop()
-		switch {
-		case r.done == nil:
-		case r.retrier.isExpired():
-			r.Cancel()
-		case err != nil:
-			r.handleFailure(err)
-		default:
-			r.acquireSlot()
-		}
-	})
-}
-
-// isPeerAbsent is false for a read that has begun, which outlasts a restart of its holder, and for one that names its peer.
-func (r *Read) isPeerAbsent() bool {
-	return r.selection.Version == 0 && r.options.ViaPeer == 0 && r.client.isAbsent(r.peer)
-}
-
-func (r *Read) acquireSlot() {
-	r.enterState(awaitingSlot)
-	r.client.readSlots.acquireSlot(r.getDestination(), r.retrier.getRemaining(), func(err error) {
-		if r.retrier.isExpired() {
-			r.Cancel()
-		}
-		switch isRunning := r.done != nil; {
-		case isRunning && err == nil:
-			r.requestCopy()
-		case isRunning:
-			r.handleFailure(err)
-		case err == nil:
-			r.client.readSlots.releaseSlot(r.getDestination(), nil)
-		}
-	})
-}
-
-// requestCopy requires a slot, and releases it.
-func (r *Read) requestCopy() {
-	r.enterState(awaitingHolder)
-	request := &protocol.ReadRequest{Object: r.options.Object, Offset: r.selection.Offset, Length: r.selection.Length}
-	if r.location.Tag != 0 {
-		request.Announcement = protocol.NewReadAnnouncement(r.group, r.location.Tag, r.client.reactor.Random.Uint64())
-	}
-	exchange := r.options.Downloader.RequestCopy(r.peer, request, r.handleReply)
-	r.monitor = r.client.startMonitor(r.peer, exchange, r.failureCount, r.retrier.getRemaining())
-	r.monitor.onBlocked = func() { r.client.readSlots.markBlocked(r.getDestination()) }
-}
-
-func (r *Read) handleReply(header *protocol.ReadHeader, err error) {
-	slots, destination, stallErr := &r.client.readSlots, r.getDestination(), r.monitor.stopChecks()
-	r.monitor, err = nil, cmp.Or(stallErr, err)
-	if err != nil && r.retrier.isExpired() {
-		r.Cancel()
-	}
-	switch {
-	case r.done == nil: // The caller's deadline says nothing about the peer.
-		slots.releaseSlot(destination, nil)
-	case err == nil:
-		slots.recordReply(destination, r.client.reactor.GetNow()-r.enteredAt)
-		slots.releaseSlot(destination, nil)
-		r.handleHeader(header)
-	case errors.Is(err, errHolderChanged):
-		slots.releaseSlot(destination, nil)
-		r.followRedirect(r.location.Holder)
-	default:
-		if protocol.GetCode(err) == protocol.CodeNoMajority {
-			stallErr = err // The reads that wait for a slot need the same majority.
-		}
-		slots.releaseSlot(destination, stallErr)
-		r.handleFailure(err)
-	}
-}
-
-func (r *Read) handleHeader(header *protocol.ReadHeader) {
-	err := r.client.router.AcceptLocation(r.group, header.Location, r.openedAt)
-	switch location := header.Location; {
-	case err != nil:
-		err = ClassifyError(protocol.CodeNoMajority, err, "peer %s has not confirmed the read with the current witnesses", r.peer)
-		if r.options.ViaPeer != 0 && r.client.router.NeedsComparison(r.group, location, r.openedAt) {
-			// The peer has not failed, so this is not a second attempt.
-			r.scheduleRetry(err, r.askViaPeer)
-		} else {
-			r.handleFailure(err)
-		}
-	case location.Holder != r.peer:
-		r.location = location
-		r.followRedirect(location.Holder)
-	case r.selection.Version != 0 && r.selection.Version != location.Copy.Version:
-		r.failOpen(r.newReplacedError())
-	default:
-		r.client.holders.setLocation(r.options.Object, location, header.RemainingHoldDuration)
-		r.finishOpen(header, nil)
-	}
-}
-
-// followRedirect asks the holder that a peer or witness has named. After maxMissCount redirects, overwrites are outrunning the read.
-func (r *Read) followRedirect(holder protocol.PeerID) {
-	r.failureCount, r.missCount = 0, r.missCount+1
-	switch {
-	case r.options.ViaPeer != 0:
-		r.failOpen(protocol.NewError(protocol.CodeNotHolder, "peer %s is not the holder; peer %s is", r.peer, holder))
-	case r.missCount < maxMissCount:
-		r.lastError = nil
-		r.askHolder(holder)
-	default:
-		r.lastError = protocol.NewError(protocol.CodeSuperseded, "the holder changed during each of %d attempts", r.missCount)
-		r.locateHolder()
-	}
-}
-
-// handleFailure asks the group whether the peer that failed is the holder. Only then does the failure count.
-func (r *Read) handleFailure(cause error) {
-	code := protocol.GetCode(cause)
-	if code == protocol.CodeObjectBusy {
-		// Retries by all readers of a popular document would fill the holder's link. Only a read that has begun waits.
-		cause = protocol.NewError(protocol.CodeOverloaded, "%v", cause)
-		if r.selection.Version == 0 {
-			r.finishOpen(nil, cause)
-			return
-		}
-	}
-	if code == protocol.CodeNotFound {
-		// A peer's "not found" does not show which generation gave it, so only the group's own counts, also after a timeout.
-		cause = protocol.NewError(protocol.CodeNoMajority, "group %d has not confirmed the absence that peer %s reports", r.group, r.peer)
-	} else if r.options.ViaPeer != 0 || isFinalReadCode(code) {
-		r.failOpen(cause)
-		return
-	}
-	isUnreachable := code == protocol.CodeUnreachable || code == protocol.CodeDenied
-	r.lastError = cause
-	if isUnreachable {
-		r.lastError = ClassifyError(protocol.CodeHolderUnreachable, cause, "holder %s is unreachable", r.peer)
-	}
-	r.confirmHolder(func(holder protocol.PeerID) {
-		r.client.recordExchangeError(r.peer, cause)
-		switch {
-		case holder != r.peer:
-			r.followRedirect(holder)
-		case errors.Is(cause, errPeerAbsent) && r.isPeerAbsent() || isUnreachable && r.recordHolderFailure():
-			r.client.markAbsent(holder)
-			r.failOpen(r.lastError)
-		default:
-			r.scheduleRetry(r.lastError, func() { r.askHolder(holder) })
-		}
-	})
-}
-
-// isFinalReadCode reports whether a holder's refusal describes the object or the request, so that another attempt would get it too.
-func isFinalReadCode(code protocol.Code) bool {
-	return code == protocol.CodeUnrecovered || code == protocol.CodeMissing || code == protocol.CodeCorrupt || code == protocol.CodeInvalid
-}
-
-func (r *Read) recordHolderFailure() (isLimitReached bool) {
-	now := r.client.reactor.GetNow()
-	r.failureCount++
-	if r.failureCount == 1 {
-		r.firstFailureAt = now
-	}
-	return r.failureCount >= minHolderFailureCount && now-r.firstFailureAt >= holderGracePeriod
-}
-
-func (r *Read) scheduleRetry(cause error, attempt func()) {
-	r.lastError = cause
-	r.enterState(awaitingRetry)
-	r.retrier.scheduleAttempt(func() {
-		if r.done != nil {
-			attempt()
-		}
-	}, r.Cancel)
-}
-
-// describeWait returns the error of a timeout in the current state.
-func (r *Read) describeWait() error {
-	switch {
-	case r.state == awaitingRetry:
-		return r.lastError
-	case r.state == awaitingGroup:
-		return newNoMajorityError(r.group)
-	case r.client.readSlots.isBlocked(r.getDestination()):
-		return protocol.NewError(protocol.CodeNoMajority, "holder %s is reachable, but has not confirmed the read with group %d", r.peer, r.group)
-	case r.state == awaitingSlot:
-		return newQueuedReadError(r.getDestination())
-	default:
-		return protocol.NewError(protocol.CodeHolderUnreachable, "holder %s has not replied", r.peer)
-	}
-}
-
-// expireOpen reports the previous failure instead of err if the current state had too little time for an answer.
-func (r *Read) expireOpen(err error) {
-	if r.client.reactor.GetNow()-r.enteredAt < minConclusiveWait {
-		err = cmp.Or(r.lastError, err)
-	}
-	r.failOpen(err)
-}
-
-// failOpen also discards the cached holder, so that the next read of the object asks the witnesses.
-func (r *Read) failOpen(err error) {
-	if r.selection.Version != 0 && protocol.GetCode(err) == protocol.CodeNotFound {
-		err = r.newReplacedError()
-	}
-	r.client.holders.removeHolder(r.options.Object)
-	r.finishOpen(nil, err)
 }
 
 func (r *Read) finishOpen(header *protocol.ReadHeader, err error) {
 	done := r.done
 	r.done = nil
-	for _, timer := range []*reactor.Timer{r.cacheTimer, r.noWaitTimer} {
-		if timer != nil {
-			timer.Stop()
-		}
+	r.lateTimer.Stop()
+	if r.isLate {
+		r.isLate = false
+		r.client.lateDecodingCount--
 	}
-	if r.missCount >= maxMissCount {
-		release := &protocol.Locate{Object: r.options.Object, ReleaseStores: true}
-		routing.Call(r.client.router, r.group, release, minConclusiveWait, func(*protocol.Location, error) {})
+	if r.decoder != nil {
+		r.decoder.stopDecoding()
+		abandoned := r.direct
+		r.replaceHolderRead(abandoned.retrier)
+		r.direct.location = abandoned.location
+		abandoned.cancelOpen()
 	}
 	done(header, err)
 }
-
-func (r *Read) newReplacedError() error {
-	return ClassifyError(protocol.CodeSuperseded, ErrVersionReplaced, "version %d", r.selection.Version)
-}
-
-func (r *Read) enterState(state readState) { r.state, r.enteredAt = state, r.client.reactor.GetNow() }
-
-func (r *Read) getDestination() readDestination { return readDestination{r.peer, r.group} }

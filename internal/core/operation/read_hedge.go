@@ -18,7 +18,7 @@ const (
 var errHolderChanged = protocol.NewError(protocol.CodeSuperseded, "a witness names another holder")
 
 // checkCachedHolder keeps an absent holder, or a former one that is switched off, from delaying the read until a ping fails.
-func (r *Read) checkCachedHolder() {
+func (r *holderRead) checkCachedHolder() {
 	running := r.monitor
 	if running == nil {
 		return
@@ -42,7 +42,7 @@ func (r *Read) checkCachedHolder() {
 }
 
 // refuseIfAway ends a read with NoWait if the party that it depends on is known to be away or overloaded.
-func (r *Read) refuseIfAway() {
+func (r *holderRead) refuseIfAway() {
 	switch holder := r.location.Holder; {
 	case r.location.IsHolderAbsent || holder != 0 && r.client.isSuspect(holder):
 		r.abortOpen(protocol.NewError(protocol.CodeHolderUnreachable, "holder %s is known to be unreachable", holder), r.failOpen)

@@ -11,7 +11,7 @@ func (r *Router) AcceptLocation(group protocol.GroupID, location protocol.Locati
 		r.viewer.awaitFreshView(r.viewer.getRequiredStart(group, location.IsIsolated, requestedAt), func(error) {})
 		return protocol.NewError(protocol.CodeNotWitness, "no recent comparison of views shows the generation of group %d", group)
 	}
-	r.mergeContacts(location.Contacts)
+	r.MergeContacts(location.Contacts)
 	if location.RoutePosition != 0 {
 		return r.checkRoute(group, location.RoutePosition, location.Generation)
 	}
@@ -47,7 +47,8 @@ func (r *Router) checkGeneration(group protocol.GroupID, generation protocol.Gen
 	return nil
 }
 
-func (r *Router) mergeContacts(contacts []protocol.PeerRecord) {
+// MergeContacts stores the addresses that came with an answer, in a client without the directory.
+func (r *Router) MergeContacts(contacts []protocol.PeerRecord) {
 	if r.viewer != nil && !r.viewer.IsAdministrator {
 		r.table.Peers.MergeContacts(contacts)
 		// The client is about to dial these peers, and a comparison may be trying an outdated address of the profile.

@@ -170,7 +170,7 @@ func (r *Router) listTargets(group protocol.GroupID) (targets []protocol.Member)
 // recordResponse updates the hints, and returns the error that the response carries.
 func (r *Router) recordResponse(request *protocol.GroupRequest, response *protocol.GroupResponse) error {
 	group := request.Group
-	r.mergeContacts(response.Contacts)
+	r.MergeContacts(response.Contacts)
 	if response.Route.Group == group {
 		r.table.Routes.MergeGroupConfig(response.Route)
 	}
