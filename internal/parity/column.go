@@ -24,12 +24,6 @@ func newKeystream(key *protocol.MemberKey, offset int64) cipher.Stream {
 	return keystream
 }
 
-// NewColumnReader returns length bytes of a member's column, from offset on.
-// The member has size sealed bytes, which sealed supplies from offset on. It is not read if the range has only padding.
-func NewColumnReader(key *protocol.MemberKey, sealed io.Reader, size, offset, length int64) io.Reader {
-	return &columnReader{keystream: newKeystream(key, offset), sealed: sealed, sealedCount: max(0, size-offset), remainingCount: length}
-}
-
 // WriteColumn writes length bytes of a member's column to destination, from offset on. This is all that a holder sends as a source.
 // writeSealed writes the sealed bytes of that range, and the rest is padding. It must fail if the copy is truncated.
 func WriteColumn(destination io.Writer, key *protocol.MemberKey, offset, length int64, writeSealed func(io.Writer) error) error {
@@ -61,31 +55,16 @@ func (w *columnWriter) Write(sealed []byte) (writtenCount int, err error) {
 	return writtenCount, nil
 }
 
-type columnReader struct {
-	keystream      cipher.Stream
-	sealed         io.Reader
-	sealedCount    int64 // The bytes that precede the padding.
-	remainingCount int64
+// fillerReader yields a column that has only padding.
+type fillerReader struct{ keystream cipher.Stream }
+
+func (r fillerReader) Read(buffer []byte) (int, error) {
+	clear(buffer)
+	r.keystream.XORKeyStream(buffer, buffer)
+	return len(buffer), nil
 }
 
-func (r *columnReader) Read(buffer []byte) (count int, err error) {
-	if r.remainingCount <= 0 {
-		return 0, io.EOF
-	}
-	buffer = buffer[:min(int64(len(buffer)), r.remainingCount)]
-	if r.sealedCount > 0 {
-		count, err = io.ReadFull(r.sealed, buffer[:min(int64(len(buffer)), r.sealedCount)])
-		r.sealedCount -= int64(count)
-	} else {
-		clear(buffer)
-		count = len(buffer)
-	}
-	r.keystream.XORKeyStream(buffer[:count], buffer[:count])
-	r.remainingCount -= int64(count)
-	return count, rejectEOF(err)
-}
-
-// rejectEOF is for reads of a known length. A truncated copy must not pass for one that is followed by padding.
+// rejectEOF is for reads of a known length.
 func rejectEOF(err error) error {
 	if errors.Is(err, io.EOF) {
 		return io.ErrUnexpectedEOF

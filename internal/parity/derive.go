@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/cipher"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"hash"
 	"io"
@@ -18,17 +19,26 @@ type Output struct {
 	Writer io.Writer
 }
 
-// Derive computes outputs from sources in one pass, and returns the digest of each output.
+// ErrWrongParity matches the error for intact sources that decode to a wrong digest. The recorded parity then belongs to other columns.
+var ErrWrongParity = errors.New("it was computed from intact sources")
+
+// Deriver computes outputs from sources in one pass, which the caller may take in several steps.
 // It serves the first encoding of a stripe, a later fill, the rebuild of a member, and an audit.
 //
-// The sources and the fillers that still have their keys must be as many as the stripe's columns.
-// Derive checks every source against its recorded digest, and so accepts none without one. It also decodes and checks every
+// It checks every source against its recorded digest, and so accepts none without one. It also decodes and checks every
 // other member that has a key, and checks each output that has a recorded digest. Those checks end with the last block,
-// so the caller must not commit an output unless Derive returns no error.
+// so the caller must not commit an output unless Finish returns no error.
 //
-// A source that fails is reported as a SourceError. If all sources are intact but a computed shard has the wrong digest,
-// the recorded parity does not belong to these columns, and the error has CodeCorrupt.
-func Derive(stripe *Stripe, sources []Source, outputs []Output) ([]protocol.Digest, error) {
+// A source that fails is reported as a SourceError. After any error the Deriver is unusable.
+type Deriver struct {
+	transform      *transform
+	sinks          []*shardSink
+	outputCount    int
+	remainingCount int64
+}
+
+// NewDeriver needs as many sources, together with the fillers that still have their keys, as the stripe has columns.
+func NewDeriver(stripe *Stripe, sources []Source, outputs []Output) (*Deriver, error) {
 	if err := stripe.validateLayout(); err != nil {
 		return nil, err
 	}
@@ -45,27 +55,45 @@ func Derive(stripe *Stripe, sources []Source, outputs []Output) ([]protocol.Dige
 	if err != nil {
 		return nil, err
 	}
-	for remainingCount := stripe.Length; remainingCount > 0; remainingCount -= blockSize {
-		if err := transform.computeBlock(remainingCount); err != nil {
-			return nil, err
+	return &Deriver{transform: transform, sinks: sinks, outputCount: len(outputs), remainingCount: stripe.Length}, nil
+}
+
+// Advance reads the next byteCount bytes of each source, and writes that range of each output.
+func (d *Deriver) Advance(byteCount int64) error {
+	if byteCount > d.remainingCount {
+		return newInvalidError("byteCount is %d, expected at most the remaining %d", byteCount, d.remainingCount)
+	}
+	d.remainingCount -= byteCount
+	for ; byteCount > 0; byteCount -= blockSize {
+		if err := d.transform.computeBlock(byteCount); err != nil {
+			return err
 		}
-		for index, sink := range sinks {
-			if err := sink.consumeBlock(transform.blocks[index]); err != nil {
-				return nil, fmt.Errorf("write %s: %w", sink.shard, err)
+		for index, sink := range d.sinks {
+			if err := sink.consumeBlock(d.transform.blocks[index]); err != nil {
+				return fmt.Errorf("write %s: %w", sink.shard, err)
 			}
 		}
 	}
+	return nil
+}
+
+// Finish checks the whole shards, and returns the digest of each output.
+func (d *Deriver) Finish() ([]protocol.Digest, error) {
+	if d.remainingCount > 0 {
+		return nil, newInvalidError("%d bytes of the stripe remain", d.remainingCount)
+	}
 	// The sources come first, because a wrong source also makes the computed shards wrong.
-	for index, sink := range sinks {
-		if err := sink.verifyContents(); err != nil && index < len(sources) {
+	sourceCount := len(d.transform.sources)
+	for index, sink := range d.sinks {
+		if err := sink.verifyContents(); err != nil && index < sourceCount {
 			return nil, &SourceError{sink.shard, err}
 		} else if err != nil {
-			return nil, fmt.Errorf("%s was computed from intact sources: %w", sink.shard, err)
+			return nil, fmt.Errorf("%s: %w: %w", sink.shard, ErrWrongParity, err)
 		}
 	}
-	digests := make([]protocol.Digest, len(outputs))
-	for index := range outputs {
-		digests[index] = sinks[len(sources)+index].getDigest()
+	digests := make([]protocol.Digest, d.outputCount)
+	for index := range digests {
+		digests[index] = d.sinks[sourceCount+index].getDigest()
 	}
 	return digests, nil
 }
@@ -73,7 +101,7 @@ func Derive(stripe *Stripe, sources []Source, outputs []Output) ([]protocol.Dige
 func appendFillers(stripe *Stripe, sources []Source) []Source {
 	for _, column := range stripe.Columns {
 		if column.isKnownFiller() {
-			sources = append(sources, Source{Shard{Slot: column.Slot}, NewColumnReader(column.Key, nil, 0, 0, stripe.Length)})
+			sources = append(sources, Source{Shard{Slot: column.Slot}, fillerReader{newKeystream(column.Key, 0)}})
 		}
 	}
 	return sources

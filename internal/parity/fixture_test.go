@@ -35,7 +35,7 @@ func newFixture(t testing.TB, seed byte, sizes ...int) *fixture {
 			_, _ = generator.Read(sealed)
 			f.sealed[column.Slot], column.Size, column.Digest = sealed, int64(len(sealed)), sha256.Sum256(sealed)
 			members = append(members, Shard{Slot: column.Slot})
-			f.shards[Shard{Slot: column.Slot}] = testassert.RequireValue(io.ReadAll(NewColumnReader(column.Key, bytes.NewReader(sealed), column.Size, 0, f.Length)))
+			f.shards[Shard{Slot: column.Slot}] = testassert.RequireValue(computeColumn(column.Key, sealed, 0, f.Length))
 		}
 		f.Columns = append(f.Columns, column)
 	}
@@ -51,6 +51,30 @@ func newFixture(t testing.TB, seed byte, sizes ...int) *fixture {
 		}
 	}
 	return f
+}
+
+// computeColumn takes the sealed bytes from offset on.
+func computeColumn(key *protocol.MemberKey, sealed []byte, offset, length int64) ([]byte, error) {
+	var column bytes.Buffer
+	err := WriteColumn(&column, key, offset, length, func(destination io.Writer) error {
+		_, err := destination.Write(sealed)
+		return err
+	})
+	return column.Bytes(), err
+}
+
+// deriveOutputs takes two steps, of which the first ends inside a block.
+func deriveOutputs(stripe *Stripe, sources []Source, outputs []Output) ([]protocol.Digest, error) {
+	deriver, err := NewDeriver(stripe, sources, outputs)
+	for _, byteCount := range []int64{stripe.Length / 3, stripe.Length - stripe.Length/3} {
+		if err == nil {
+			err = deriver.Advance(byteCount)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return deriver.Finish()
 }
 
 func listParityRows() (rows []Shard) {
@@ -92,14 +116,14 @@ func (f *fixture) getContents(shard Shard) []byte {
 	return f.sealed[shard.Slot]
 }
 
-// deriveShards also panics if Derive returns a digest that is not that of its output.
+// deriveShards also panics if the Deriver returns a digest that is not that of its output.
 func (f *fixture) deriveShards(sources, targets []Shard) (contents [][]byte, err error) {
 	buffers := make([]bytes.Buffer, len(targets))
 	var outputs []Output
 	for index, target := range targets {
 		outputs = append(outputs, Output{target, &buffers[index]})
 	}
-	digests, err := Derive(&f.Stripe, f.openSources(sources, 0), outputs)
+	digests, err := deriveOutputs(&f.Stripe, f.openSources(sources, 0), outputs)
 	for index, digest := range digests {
 		contents = append(contents, buffers[index].Bytes())
 		if digest != sha256.Sum256(contents[index]) {

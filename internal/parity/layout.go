@@ -23,5 +23,16 @@ func NewStripe(layout *protocol.StripeLayout) *Stripe {
 	return stripe
 }
 
+// NewJobStripe is NewStripe with the recorded digests of the job's outputs.
+func NewJobStripe(job *protocol.DerivationJob) *Stripe {
+	stripe := NewStripe(&job.Stripe)
+	for _, output := range job.Outputs {
+		if output.Object.IsParity() && output.Digest != (protocol.Digest{}) {
+			stripe.ParityDigests[output.Object.GetSlot()] = output.Digest
+		}
+	}
+	return stripe
+}
+
 // GetShard returns the shard that an object supplies to its stripe.
 func GetShard(id protocol.ObjectID) Shard { return Shard{Slot: id.GetSlot(), IsParity: id.IsParity()} }

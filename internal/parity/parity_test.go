@@ -8,7 +8,6 @@ import (
 	"math/bits"
 	"slices"
 	"testing"
-	"testing/iotest"
 
 	"custody/internal/protocol"
 	"custody/test/testassert"
@@ -45,24 +44,32 @@ func TestEveryLossOfEightSlotsIsDecodable(t *testing.T) {
 	}
 }
 
-func TestColumnPaddingIgnoresTheContentsOfTheBuffer(t *testing.T) {
+func TestColumnIsPaddedWithZerosFromAnyOffset(t *testing.T) {
 	key, sealed := &protocol.MemberKey{1}, []byte("sealed")
 	expected := append(slices.Clone(sealed), make([]byte, 94)...)
 	newKeystream(key, 0).XORKeyStream(expected, expected)
 	for offset := range int64(len(expected)) {
-		buffer := bytes.Repeat([]byte{0xff}, len(expected)-int(offset))
-		reader := NewColumnReader(key, iotest.OneByteReader(bytes.NewReader(sealed[min(offset, 6):])), 6, offset, int64(len(buffer)))
-		if _, err := io.ReadFull(reader, buffer); err != nil || !bytes.Equal(buffer, expected[offset:]) {
-			t.Fatalf("the column from offset %d is %x with error %v, expected %x", offset, buffer, err, expected[offset:])
+		actual, err := computeColumn(key, sealed[min(offset, 6):], offset, 100-offset)
+		if err != nil || !bytes.Equal(actual, expected[offset:]) {
+			t.Fatalf("the column from offset %d is %x with error %v, expected %x", offset, actual, err, expected[offset:])
 		}
 	}
-	testassert.RequireNoError(t, iotest.TestReader(NewColumnReader(key, bytes.NewReader(sealed), 6, 0, 100), expected))
+	filler := bytes.Repeat([]byte{0xff}, 94)
+	testassert.RequireValue(fillerReader{newKeystream(key, 6)}.Read(filler))
+	if !bytes.Equal(filler, expected[6:]) {
+		t.Errorf("a filler that is read into a used buffer is %x, expected %x", filler, expected[6:])
+	}
 }
 
-func TestTruncatedCopyYieldsNoColumn(t *testing.T) {
-	for _, size := range []int{0, 9} {
-		_, err := io.ReadAll(NewColumnReader(&protocol.MemberKey{}, bytes.NewReader(make([]byte, size)), 10, 0, 20))
-		testassert.RequireErrorIs(t, err, io.ErrUnexpectedEOF)
+func TestFailedCopyIsNotPadded(t *testing.T) {
+	var column bytes.Buffer
+	err := WriteColumn(&column, &protocol.MemberKey{}, 0, 20, func(destination io.Writer) error {
+		testassert.RequireValue(destination.Write(make([]byte, 9)))
+		return io.ErrUnexpectedEOF
+	})
+	testassert.RequireErrorIs(t, err, io.ErrUnexpectedEOF)
+	if column.Len() != 9 {
+		t.Errorf("the column has %d bytes, expected the 9 before the failure", column.Len())
 	}
 }
 
@@ -166,7 +173,7 @@ func TestDeriveFindsRecordedParityOfOtherColumns(t *testing.T) {
 		"as an output":                {columns, {stale}},
 	} {
 		_, err := f.deriveShards(shards[0], shards[1])
-		if _, blamesSource := errors.AsType[*SourceError](err); blamesSource || protocol.GetCode(err) != protocol.CodeCorrupt {
+		if _, blamesSource := errors.AsType[*SourceError](err); blamesSource || !errors.Is(err, ErrWrongParity) || protocol.GetCode(err) != protocol.CodeCorrupt {
 			t.Errorf("%s: error is %v, expected code corrupt for a computed shard", name, err)
 		}
 	}
@@ -194,7 +201,7 @@ func (failingWriter) Write([]byte) (int, error) { return 0, io.ErrClosedPipe }
 func TestDeriveReportsAFailedOutput(t *testing.T) {
 	f := newFixture(t, 9, 100)
 	sources, others := f.chooseSources()
-	_, err := Derive(&f.Stripe, f.openSources(sources, 0), []Output{{others[0], failingWriter{}}})
+	_, err := deriveOutputs(&f.Stripe, f.openSources(sources, 0), []Output{{others[0], failingWriter{}}})
 	testassert.RequireErrorIs(t, err, io.ErrClosedPipe)
 }
 
@@ -234,7 +241,7 @@ func BenchmarkEncode(b *testing.B) {
 		}
 		b.SetBytes(f.Length * protocol.MaxColumnCount)
 		for columns := f.listShards()[:protocol.MaxColumnCount]; b.Loop(); {
-			testassert.RequireValue(Derive(&f.Stripe, f.openSources(columns, 0), outputs))
+			testassert.RequireValue(deriveOutputs(&f.Stripe, f.openSources(columns, 0), outputs))
 		}
 	})
 }

@@ -37,9 +37,10 @@ var getCodes = sync.OnceValue(func() (codes [protocol.MaxColumnCount + 1]reedsol
 
 // transform reads its sources block by block, and computes the same block of its targets with one matrix product.
 type transform struct {
-	sources []Source
-	product reedsolomon.Encoder
-	blocks  [][]byte // One for each source, and then one for each target.
+	sources     []Source
+	product     reedsolomon.Encoder
+	blocks      [][]byte // One for each source, and then one for each target.
+	blockLength int64
 }
 
 // newTransform needs one distinct source for each column of the stripe. length bounds the bytes that it will read from each.
@@ -52,7 +53,8 @@ func newTransform(stripe *Stripe, sources []Source, targets []Shard, length int6
 	if err != nil {
 		return nil, err
 	}
-	return &transform{sources, product, reedsolomon.AllocAligned(len(sources)+len(targets), int(min(length, blockSize)))}, nil
+	blockLength := min(length, blockSize)
+	return &transform{sources, product, reedsolomon.AllocAligned(len(sources)+len(targets), int(blockLength)), blockLength}, nil
 }
 
 // computeCoefficients returns, for each target, the factor of each source.
@@ -88,10 +90,10 @@ func computeCoefficients(stripe *Stripe, sources []Source, targets []Shard) ([][
 	return coefficients, nil
 }
 
-// computeBlock fills blocks with the next bytes of every source and target: at most remainingCount, and no more than in the last call.
+// computeBlock fills blocks with the next bytes of every source and target: at most remainingCount.
 func (t *transform) computeBlock(remainingCount int64) error {
 	for index, block := range t.blocks {
-		t.blocks[index] = block[:min(int64(len(block)), remainingCount)]
+		t.blocks[index] = block[:min(t.blockLength, remainingCount)]
 	}
 	for index, source := range t.sources {
 		if _, err := io.ReadFull(source.Reader, t.blocks[index]); err != nil {

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"io"
-	"time"
 
 	"custody/internal/core/holder"
 	"custody/internal/network/stream"
@@ -10,17 +9,10 @@ import (
 	"custody/internal/protocol"
 )
 
-// readExchange is the part of a *transport.Stream that answers use.
-type readExchange interface {
-	stream.Exchange
-	Flush() error
-	SetStallTimeout(time.Duration)
-}
-
 // readConnection passes the answers of the holder.ReadServer to the goroutine of a reader's connection.
 type readConnection struct {
 	peer         *Peer
-	exchange     readExchange
+	exchange     *transport.Stream
 	isForColumns bool
 	answers      chan pendingAnswer // The server gives one answer at a time.
 	writer       pacedWriter        // All bodies share it, so that it also flushes a slow series of small ones.
@@ -31,7 +23,7 @@ type pendingAnswer struct {
 	done func(holder.ReadDelivery)
 }
 
-func (p *Peer) newReadConnection(exchange readExchange) *readConnection {
+func (p *Peer) newReadConnection(exchange *transport.Stream) *readConnection {
 	flush := func() { _ = exchange.Flush() } // The next write returns the error again.
 	return &readConnection{
 		peer: p, exchange: exchange, answers: make(chan pendingAnswer, 1), writer: pacedWriter{getRate: p.getReadRate, flush: flush},

@@ -31,36 +31,60 @@ func (e *interruptibleExchange) Read(destination []byte) (int, error) {
 	return e.Stream.Read(destination)
 }
 
-// incomingTransfer implements holder.IncomingStream. The holder's calls queue
-// steps, which the goroutine of the connection runs.
+// batchSteps stores one transfer. The holder's calls queue steps, which one goroutine runs.
+type batchSteps struct {
+	peer       *Peer
+	steps      chan func()            // Never full: the holder requests a step only after the previous one has reported.
+	writer     *blobstore.BatchWriter // Nil until a step has reserved space.
+	isFinished bool
+}
+
+func (p *Peer) newBatchSteps() batchSteps { return batchSteps{peer: p, steps: make(chan func(), 1)} }
+
+// runSteps returns after the last step, or when the peer stops. It frees the batch unless its keys were written.
+func (b *batchSteps) runSteps() {
+	for !b.isFinished {
+		select {
+		case runStep := <-b.steps:
+			runStep()
+		case <-b.peer.host.GetStopSignal():
+			b.isFinished = true
+		}
+	}
+	if b.writer != nil {
+		b.writer.Discard()
+	}
+}
+
+func (b *batchSteps) WriteKeys(history protocol.TimelineID, done func(error)) {
+	b.steps <- func() {
+		b.writer.SetHistory(history)
+		err := b.writer.WriteKeys(protocol.NewTimestamp(time.Now()))
+		if err == nil {
+			// Writes to files that were removed succeed, but must not be committed.
+			err = b.peer.checkDisk()
+		}
+		b.peer.host.Run(func() { done(b.peer.handleWriteResult(err)) })
+	}
+}
+
+// incomingTransfer implements holder.IncomingStream, on the goroutine of its connection.
 type incomingTransfer struct {
-	peer     *Peer
+	batchSteps
 	header   *protocol.StreamHeader
 	exchange *interruptibleExchange
 	input    *stream.BatchReader
-	steps    chan func() // Never full: the holder requests a step only after the previous one has reported.
-
-	writer     *blobstore.BatchWriter // Nil until receiveObjects has reserved space.
-	rejected   []int
-	isFinished bool
+	rejected []int
 }
 
 func (p *Peer) receiveTransfer(exchange *transport.Stream, header *protocol.StreamHeader) {
 	if header.AcceptsProgressReports {
 		exchange.EnableProgressReports()
 	}
-	t := &incomingTransfer{peer: p, header: header, exchange: &interruptibleExchange{Stream: exchange}, steps: make(chan func(), 1)}
+	t := &incomingTransfer{batchSteps: p.newBatchSteps(), header: header, exchange: &interruptibleExchange{Stream: exchange}}
 	t.input = stream.ReceiveBatch(t.exchange, header)
-	defer t.discardBytes()
 	p.host.Run(func() { p.node.Holder.Receiver.AcceptStream(exchange.GetRemote().Caller, header, t) })
-	for !t.isFinished {
-		select {
-		case runStep := <-t.steps:
-			runStep()
-		case <-p.host.GetStopSignal():
-			return
-		}
-	}
+	t.runSteps()
 }
 
 func (t *incomingTransfer) ReceiveBytes(done func([]protocol.Label, error)) {
@@ -73,18 +97,6 @@ func (t *incomingTransfer) ReceiveBytes(done func([]protocol.Label, error)) {
 func (t *incomingTransfer) Interrupt() {
 	if !t.exchange.isInterrupted.Swap(true) {
 		time.AfterFunc(interruptTimeout, t.exchange.Close)
-	}
-}
-
-func (t *incomingTransfer) WriteKeys(history protocol.TimelineID, done func(error)) {
-	t.steps <- func() {
-		t.writer.SetHistory(history)
-		err := t.writer.WriteKeys(protocol.NewTimestamp(time.Now()))
-		if err == nil {
-			// Writes to files that were removed succeed, but must not be committed.
-			err = t.peer.checkDisk()
-		}
-		t.peer.host.Run(func() { done(t.peer.handleWriteResult(err)) })
 	}
 }
 
@@ -127,11 +139,4 @@ func (t *incomingTransfer) keepArrivedObjects(arrivedCount int, cause error) ([]
 	}
 	verified, err := t.writer.SyncBytes()
 	return verified, cmp.Or(err, cause)
-}
-
-// discardBytes frees the batch unless its keys were written.
-func (t *incomingTransfer) discardBytes() {
-	if t.writer != nil {
-		t.writer.Discard()
-	}
 }

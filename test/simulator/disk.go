@@ -64,6 +64,8 @@ type disk struct {
 	diskDamage
 
 	quota int64 // Zero is no limit.
+	// The peer stores a wrong parity row for each of miscomputedSlots, with a valid digest of its own.
+	miscomputedSlots protocol.SlotSet
 }
 
 // diskWrite is an operation whose effects become durable independently if it is interrupted.

@@ -54,7 +54,7 @@ var holderMutations = []mutation{
 	},
 	{
 		name: "second stream replaces a finished copy", file: "core/holder/receive.go", tests: "RepeatedStream",
-		original: " || r.inventory.findBatch(header.Group, header.Transfer) != nil", replacement: "",
+		original: " || r.inventory.findBatch(id, transfer) != nil", replacement: "",
 	},
 	{
 		name: "announcement is ignored", file: "core/holder/announcements.go", tests: "ConfirmationOverlaps",

@@ -55,13 +55,18 @@ type StoredBatch struct {
 	History  protocol.TimelineID // Of the command that prepared Transfer.
 }
 
-// Streamer sends copies to other peers.
+// Streamer sends copies to other peers, and derives copies from their shards.
 type Streamer interface {
 	membership.DialProber
 	bandwidth.Shaper
 	// Send streams the copies named by Sources and waits for the receiver's final reply.
 	// It fails if the stream stalls. It skips a copy that is unreadable or was wiped.
 	Send(stream OutgoingStream, done func(SendResult)) bandwidth.Stream
+	// FetchColumns reads shards into memory, also from this peer itself, and passes one result for each column to done.
+	// It fails if the stream stalls. cancel makes it end soon, and may be called at any time.
+	FetchColumns(fetch *ColumnFetch, done func([]FetchedColumn)) (cancel func())
+	// CreateDerivationWriter returns the writer of the outputs of jobs.
+	CreateDerivationWriter(group protocol.GroupID, transfer protocol.TransferID, jobs []protocol.DerivationJob) DerivationWriter
 }
 
 // OutgoingStream describes one handoff stream.
@@ -94,4 +99,55 @@ type IncomingStream interface {
 	WriteKeys(history protocol.TimelineID, done func(error))
 	// Finish sends the final reply, an Outcome or an Error. It discards the bytes unless WriteKeys was called.
 	Finish(reply protocol.Message)
+}
+
+// ColumnFetch is one request to the holder of some shards.
+type ColumnFetch struct {
+	Holder  protocol.PeerID
+	Request protocol.ColumnRequest
+	Lengths []int64 // Of each column's range. An answer with another length is an error.
+}
+
+// FetchedColumn is the answer for one column: an error, another holder than the one that was asked, or the bytes.
+type FetchedColumn struct {
+	Err    error
+	Holder protocol.PeerID
+	Bytes  []byte
+}
+
+// DerivationWriter computes the outputs of one derivation, and stores them like the objects of an IncomingStream.
+// The holder calls ReserveSpace, ComputeRanges any number of times, SyncBytes and WriteKeys, each after the callback of the
+// previous call. It may stop after any of them, and then calls Close exactly once.
+type DerivationWriter interface {
+	// ReserveSpace makes the size of all outputs count as used.
+	ReserveSpace(done func(error))
+	// ComputeRanges passes one result for each range to done. A range at offset 0 drops the outputs of any unfinished stripe.
+	// Any other range continues the previous one, with the same sources. The last range of a stripe checks every digest.
+	ComputeRanges(ranges []StripeRange, done func([]RangeResult))
+	// SyncBytes makes the outputs of the finished stripes durable, under keys that are still only in memory, and passes their labels to done.
+	SyncBytes(done func(verified []protocol.Label, err error))
+	// WriteKeys is IncomingStream.WriteKeys.
+	WriteKeys(history protocol.TimelineID, done func(error))
+	// Close discards the bytes unless WriteKeys was called.
+	Close()
+}
+
+// StripeRange has the same range of as many shards as decoding their stripe needs.
+type StripeRange struct {
+	JobIndex       int
+	Offset, Length int64
+	Sources        []ShardBytes
+}
+
+// ShardBytes is a range of the shard that Object supplies.
+type ShardBytes struct {
+	Object protocol.ObjectID
+	Bytes  []byte
+}
+
+// RangeResult is the result of a StripeRange. An Err that neither other field explains ends the derivation.
+type RangeResult struct {
+	Err           error
+	WrongSource   protocol.ObjectID // Its bytes differ from its digest.
+	IsStripeWrong bool              // All sources match their digests, but a shard that was computed from them does not.
 }

@@ -47,11 +47,20 @@ type BatchWriter struct {
 	hash      hash.Hash
 	digest    protocol.Digest
 
+	runs          []*runWriter // Only an interleaved batch has more than one.
+	runIndexes    []int        // For each label of an interleaved batch.
+	unsyncedBytes int64        // Of all runs.
+}
+
+// runWriter writes consecutive objects to an extent of the object file that starts at a page.
+type runWriter struct {
+	end             int64
 	buffer          *[]byte
 	bufferOffset    int64 // In the object file; a multiple of the page size.
 	bufferLength    int
 	unsyncedBytes   int64
-	writtenChecksum hash.Hash32 // Of the unsyncedBytes before bufferOffset.
+	writtenChecksum uint32 // The IEEE CRC-32 of the unsyncedBytes before bufferOffset.
+	open            openObject
 }
 
 // CreateBatch reserves space for a transfer. It fails with ErrBatchExists,
@@ -62,12 +71,22 @@ func (s *Store) CreateBatch(group protocol.GroupID, transfer protocol.TransferID
 	if err != nil {
 		return nil, err
 	}
+	return s.createWriter(group, transfer, labels, []int64{byteCount})
+}
+
+// createWriter takes valid labels, and the encrypted size of each run.
+func (s *Store) createWriter(group protocol.GroupID, transfer protocol.TransferID, labels []protocol.Label, runSizes []int64) (*BatchWriter, error) {
+	var byteCount int64
+	for _, size := range runSizes {
+		byteCount = fsutil.AlignUp(byteCount, fsutil.PageSize) + size
+	}
 	batch := &storedBatch{id: batchID{group, transfer}}
 	if !s.registerBatch(batch) {
 		return nil, fmt.Errorf("transfer %d of group %d: %w", transfer, group, ErrBatchExists)
 	}
 	var reserved reservation
-	if err = s.indexGroup(group); err == nil {
+	err := s.indexGroup(group)
+	if err == nil {
 		reserved, err = s.allocator.reserveSpace(len(labels), byteCount)
 	}
 	if err != nil {
@@ -83,8 +102,12 @@ func (s *Store) CreateBatch(group protocol.GroupID, transfer protocol.TransferID
 	}
 	writer := &BatchWriter{
 		store: s, batch: batch, labels: labels, reserved: reserved, mark: s.objects.beginWrites(),
-		keys: make([]byte, len(labels)*keySize), verified: make([]storedCopy, 0, len(labels)),
-		hash: sha256.New(), writtenChecksum: crc32.NewIEEE(), buffer: acquireBuffer(), bufferOffset: reserved.bytes.start,
+		keys: make([]byte, len(labels)*keySize), verified: make([]storedCopy, 0, len(labels)), hash: sha256.New(),
+	}
+	offset := reserved.bytes.start
+	for _, size := range runSizes {
+		writer.runs = append(writer.runs, &runWriter{end: offset + size, buffer: acquireBuffer(), bufferOffset: offset})
+		offset = fsutil.AlignUp(offset+size, fsutil.PageSize)
 	}
 	rand.Read(writer.keys)
 	return writer, nil
@@ -147,69 +170,84 @@ func (w *BatchWriter) WriteObject(index int, source io.Reader) error {
 		return fmt.Errorf("object index is %d, expected %d to %d", index, w.nextIndex, len(w.labels)-1)
 	}
 	w.nextIndex = index + 1
-	label := &w.labels[index]
-	stored := storedCopy{
-		object: label.Object, version: label.Version, digest: label.Digest, size: int32(label.Size),
-		key:        copyKey(w.keys[index*keySize:]),
-		offset:     w.bufferOffset + int64(w.bufferLength),
-		slotOffset: w.reserved.slots.start + int64(len(w.verified))*slotSize,
-	}
-	if err := w.encryptObject((*copyKey)(w.keys[index*keySize:]), label.Size, source); err != nil {
+	label, run := &w.labels[index], w.runs[0]
+	offset := run.bufferOffset + int64(run.bufferLength)
+	if err := w.encryptObject(run, w.getKey(index), label.Size, source); err != nil {
 		return err
 	}
 	if w.hash.Sum(w.digest[:0]); w.digest != label.Digest {
 		return fmt.Errorf("object %s: %w", label.Object, ErrDigestMismatch)
 	}
-	w.verified = append(w.verified, stored)
+	w.keepObject(index, offset, label.Digest)
 	return nil
 }
 
+func (w *BatchWriter) getKey(index int) *copyKey { return (*copyKey)(w.keys[index*keySize:]) }
+
+func (w *BatchWriter) keepObject(index int, offset int64, digest protocol.Digest) {
+	label := &w.labels[index]
+	w.verified = append(w.verified, storedCopy{
+		object: label.Object, version: label.Version, digest: digest, size: int32(label.Size), key: *w.getKey(index),
+		offset: offset, slotOffset: w.reserved.slots.start + int64(len(w.verified))*slotSize,
+	})
+}
+
 // encryptObject reads, hashes and encrypts each chunk at its final position in the buffer.
-func (w *BatchWriter) encryptObject(key *copyKey, size int64, source io.Reader) error {
+func (w *BatchWriter) encryptObject(run *runWriter, key *copyKey, size int64, source io.Reader) error {
 	if w.err = w.cipher.setKey(key); w.err != nil {
 		return w.err
 	}
 	w.hash.Reset()
 	for index := int64(0); index*chunkSize < size; index++ {
 		length := int(min(size-index*chunkSize, chunkSize))
-		if w.bufferLength+length+tagSize > bufferSize {
-			if err := w.flushPages(); err != nil {
-				return err
-			}
+		if err := w.makeRoom(run, length); err != nil {
+			return err
 		}
-		chunk := (*w.buffer)[w.bufferLength:][:length]
+		chunk := (*run.buffer)[run.bufferLength:][:length]
 		if _, err := io.ReadFull(source, chunk); err != nil {
 			return fmt.Errorf("read chunk %d of an object of %d bytes: %w", index, size, err)
 		}
 		w.hash.Write(chunk)
 		w.cipher.encryptChunk(index, chunk)
-		w.bufferLength += length + tagSize
+		run.bufferLength += length + tagSize
 	}
 	return nil
 }
 
+// makeRoom flushes the buffer of run unless a chunk of chunkLength bytes fits.
+func (w *BatchWriter) makeRoom(run *runWriter, chunkLength int) error {
+	if run.bufferLength+chunkLength+tagSize <= bufferSize {
+		return nil
+	}
+	if err := w.flushPages(run); err != nil || w.unsyncedBytes <= maxUnsyncedBytes {
+		return err
+	}
+	return w.syncPages()
+}
+
 // flushPages writes only whole pages, so the kernel never has to read a page in order to modify it.
-func (w *BatchWriter) flushPages() error {
-	buffer, length := *w.buffer, fsutil.AlignDown(w.bufferLength, fsutil.PageSize)
-	if _, w.err = w.store.objects.WriteAt(buffer[:length], w.bufferOffset); w.err != nil {
+func (w *BatchWriter) flushPages(run *runWriter) error {
+	buffer, length := *run.buffer, fsutil.AlignDown(run.bufferLength, fsutil.PageSize)
+	if _, w.err = w.store.objects.WriteAt(buffer[:length], run.bufferOffset); w.err != nil {
 		return w.err
 	}
-	w.writtenChecksum.Write(buffer[:length])
-	w.bufferLength = copy(buffer, buffer[length:w.bufferLength])
-	w.bufferOffset += int64(length)
-	if w.unsyncedBytes += int64(length); w.unsyncedBytes > maxUnsyncedBytes {
-		return w.syncPages()
-	}
+	run.writtenChecksum = crc32.Update(run.writtenChecksum, crc32.IEEETable, buffer[:length])
+	run.bufferLength = copy(buffer, buffer[length:run.bufferLength])
+	run.bufferOffset += int64(length)
+	run.unsyncedBytes += int64(length)
+	w.unsyncedBytes += int64(length)
 	return nil
 }
 
 // syncPages makes the pages that were written since its last call durable, and reads them back.
 func (w *BatchWriter) syncPages() error {
-	if w.err = w.store.objects.syncWrites(w.mark); w.err == nil {
-		w.err = w.store.objects.readBack(extent{w.bufferOffset - w.unsyncedBytes, w.bufferOffset}, w.writtenChecksum.Sum32())
+	w.err, w.unsyncedBytes = w.store.objects.syncWrites(w.mark), 0
+	for _, run := range w.runs {
+		if w.err == nil {
+			w.err = w.store.objects.readBack(extent{run.bufferOffset - run.unsyncedBytes, run.bufferOffset}, run.writtenChecksum)
+		}
+		run.unsyncedBytes, run.writtenChecksum = 0, 0
 	}
-	w.unsyncedBytes = 0
-	w.writtenChecksum.Reset()
 	return w.err
 }
 
@@ -218,16 +256,18 @@ func (w *BatchWriter) SyncBytes() ([]protocol.Label, error) {
 	if err := w.checkState(stateWritingBytes); err != nil {
 		return nil, err
 	}
-	paddedLength := fsutil.AlignUp(w.bufferLength, fsutil.PageSize)
-	clear((*w.buffer)[w.bufferLength:paddedLength]) // The buffer holds unencrypted bytes beyond bufferLength.
-	w.bufferLength = paddedLength
-	if err := w.flushPages(); err != nil {
-		return nil, err
+	for _, run := range w.runs {
+		paddedLength := fsutil.AlignUp(run.bufferLength, fsutil.PageSize)
+		clear((*run.buffer)[run.bufferLength:paddedLength]) // The buffer holds unencrypted bytes beyond bufferLength.
+		run.bufferLength = paddedLength
+		if err := w.flushPages(run); err != nil {
+			return nil, err
+		}
 	}
 	if err := w.syncPages(); err != nil {
 		return nil, err
 	}
-	w.releaseBuffer()
+	w.releaseBuffers()
 	w.state = stateBytesDurable
 	labels := make([]protocol.Label, len(w.verified))
 	for i := range w.verified {
@@ -279,21 +319,24 @@ func (w *BatchWriter) closeBatch(copies []storedCopy) {
 		unusedSlots.removeExtent(copies[i].getSlotExtent())
 		unusedBytes.removeExtent(copies[i].getExtent())
 	}
-	if len(unusedSlots) > 0 {
+	if len(unusedSlots)+len(unusedBytes) > 0 {
 		w.store.allocator.freeExtents(unusedSlots, unusedBytes)
 	}
 	w.store.publishCopies(w.batch, copies)
 	if len(copies) == 0 {
 		w.store.pruneGroupIndex()
 	}
-	w.releaseBuffer()
+	w.releaseBuffers()
 	clear(w.keys)
 	w.verified, w.cipher, w.state = nil, chunkCipher{}, stateClosed
 }
 
-func (w *BatchWriter) releaseBuffer() {
-	releaseBuffer(w.buffer)
-	w.buffer = nil
+func (w *BatchWriter) releaseBuffers() {
+	for _, run := range w.runs {
+		releaseBuffer(run.buffer)
+		run.buffer, run.open.cipher = nil, chunkCipher{}
+	}
+	w.runs = nil
 }
 
 func (w *BatchWriter) checkState(expected writerState) error {

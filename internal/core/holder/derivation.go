@@ -1,0 +1,288 @@
+package holder
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	// maxDerivationCount bounds the derivations of one encoder. Each has a window of sources and its write buffers in memory, about 12 MiB.
+	maxDerivationCount = 4
+	// maxFetchCount bounds the connections of one derivation. A stripe has at most so many holders.
+	maxFetchCount = protocol.SlotCount
+)
+
+// sourceRetryDelays separate the rounds in which no source has sent anything.
+var sourceRetryDelays = reactor.Backoff{Min: 50 * time.Millisecond, Max: 5 * time.Second}
+
+// derivation is the IncomingStream of a transfer without a sender. It computes the objects from other shards of their stripes.
+//
+// Each round reads one range of the sources of a window of stripes into memory, and computes the stripes whose sources have all arrived.
+// The others stay first in line, with other sources if they have any. Every failure adds to the penalty of a shard, so the rounds end.
+// Columns, member keys and decoded members stay in memory (E2): only the outputs reach the disk.
+type derivation struct {
+	*localPeer
+	streamer Streamer
+	group    protocol.GroupID
+	transfer protocol.TransferID
+	allJobs  []protocol.DerivationJob
+
+	writer         DerivationWriter // Nil until ReceiveBytes.
+	jobs           []*stripeJob     // Those that had not ended at the start of the round.
+	idleRoundCount int              // The consecutive rounds in which no column has arrived.
+	hasLostHolder  bool             // In this round.
+	cancelFetches  []func()
+	retryTimer     *reactor.Timer
+	isInterrupted  bool
+	lastErr        error // The latest failure of a source or a stripe.
+	report         protocol.ReportSources
+	done           func([]protocol.Label, error)
+}
+
+func (r *Receiver) handleStartDerivation(request reactor.Request, start *protocol.StartDerivation) {
+	if int(start.Group) >= r.table.GetArchive().GroupCount {
+		request.Reply(protocol.NewError(protocol.CodeInvalid, "group is %d, expected below %d", start.Group, r.table.GetArchive().GroupCount))
+		return
+	}
+	request.Reply(&protocol.Done{})
+	leader := request.Caller.ID
+	r.router.SuggestLeader(start.Group, leader)
+	callGroup(r.localPeer, start.Group, &protocol.GetDerivation{Transfer: start.Transfer}, commandTimeout, func(work *protocol.Derivation, err error) {
+		if err != nil || r.hasReceived(start.Group, start.Transfer) { // The leader may repeat its hint.
+			return
+		}
+		header := &protocol.StreamHeader{Group: start.Group, Transfer: start.Transfer, Purpose: protocol.PurposeDerivation}
+		for _, job := range work.Jobs {
+			header.Labels = append(header.Labels, job.Outputs...)
+		}
+		claimed, refusal := validateLabels(header, r.table.GetArchive().GroupCount)
+		if refusal == nil {
+			refusal = r.claimCapacity(leader, header, claimed)
+		}
+		if refusal == nil && !r.hasDerivationSlot() {
+			refusal = protocol.NewError(protocol.CodeOverloaded, "peer %s is running %d derivations", r.reactor.Self, maxDerivationCount)
+		}
+		if refusal != nil {
+			r.reactor.Logger.Info("refusing a derivation", "group", start.Group, "error", refusal)
+			r.abortTransfer(start.Group, start.Transfer, func() {})
+			return
+		}
+		stream := &derivation{localPeer: r.localPeer, streamer: r.streamer, group: start.Group, transfer: start.Transfer, allJobs: work.Jobs}
+		r.receiveTransfer(&incomingTransfer{
+			load: claimed, group: start.Group, transfer: start.Transfer, purpose: header.Purpose, stream: stream, startedAt: r.reactor.GetNow(), history: work.History,
+		}, header)
+	})
+}
+
+// hasDerivationSlot reports whether the peer may start a further derivation.
+func (r *Receiver) hasDerivationSlot() bool {
+	runningCount := 0
+	for _, incoming := range r.transfers {
+		if incoming.purpose == protocol.PurposeDerivation && incoming.isArriving() {
+			runningCount++
+		}
+	}
+	return runningCount < maxDerivationCount
+}
+
+// ReceiveBytes implements IncomingStream. verified has the outputs of the stripes that succeeded.
+func (d *derivation) ReceiveBytes(done func(verified []protocol.Label, err error)) {
+	d.done, d.retryTimer = done, d.reactor.NewTimer(d.startRound)
+	d.writer = d.streamer.CreateDerivationWriter(d.group, d.transfer, d.allJobs)
+	for index := range d.allJobs {
+		d.jobs = append(d.jobs, newStripeJob(&d.allJobs[index], index))
+	}
+	d.writer.ReserveSpace(func(err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			d.startRound()
+		}
+	})
+}
+
+func (d *derivation) startRound() {
+	d.jobs = slices.DeleteFunc(d.jobs, func(job *stripeJob) bool { return job.isEnded || !job.updateSources() })
+	if d.isInterrupted || len(d.jobs) == 0 {
+		d.finishRounds()
+		return
+	}
+	window := selectWindow(d.jobs)
+	d.idleRoundCount, d.hasLostHolder, d.cancelFetches = d.idleRoundCount+1, false, nil
+	d.fetchSources(planRequests(d.group, d.transfer, window), func() { d.computeWindow(window) })
+}
+
+// fetchSources runs requests, at most maxFetchCount at a time, and then done.
+func (d *derivation) fetchSources(requests []*sourceRequest, done func()) {
+	runningCount := 0
+	var startFetches func()
+	startFetches = func() {
+		for ; len(requests) > 0 && runningCount < maxFetchCount && !d.isInterrupted; requests = requests[1:] {
+			request := requests[0]
+			runningCount++
+			d.cancelFetches = append(d.cancelFetches, d.streamer.FetchColumns(&request.ColumnFetch, func(columns []FetchedColumn) {
+				runningCount--
+				if !d.isInterrupted {
+					d.recordColumns(request, columns)
+				}
+				startFetches()
+			}))
+		}
+		if runningCount == 0 {
+			done()
+		}
+	}
+	startFetches()
+}
+
+func (d *derivation) recordColumns(request *sourceRequest, columns []FetchedColumn) {
+	isHolderLost := false
+	for index, column := range columns {
+		shard := request.shards[index]
+		d.lastErr = cmp.Or(column.Err, d.lastErr)
+		switch protocol.GetCode(column.Err) {
+		case protocol.CodeOK:
+			if column.Holder == request.Holder {
+				shard.bytes, shard.penalty, d.idleRoundCount = column.Bytes, 0, 0
+			} else {
+				shard.Holder, shard.penalty = column.Holder, shard.penalty+penaltyTransient
+			}
+		case protocol.CodeOverloaded, protocol.CodeSuperseded, protocol.CodeNoMajority:
+			shard.penalty += penaltyTransient
+		case protocol.CodeNotFound, protocol.CodeMissing, protocol.CodeCorrupt: // The holder itself reports damage.
+			shard.penalty = maxPenalty
+		default:
+			isHolderLost = true
+		}
+	}
+	if isHolderLost {
+		d.penalizeHolder(request.Holder)
+	}
+}
+
+// penalizeHolder also covers the later stripes, each of which would otherwise wait for the same timeout.
+func (d *derivation) penalizeHolder(holder protocol.PeerID) {
+	d.hasLostHolder = true
+	d.report.FailedHolders = appendDistinct(d.report.FailedHolders, holder)
+	for _, job := range d.jobs {
+		for _, shard := range job.shards {
+			if shard.Holder == holder && shard.bytes == nil {
+				shard.penalty += penaltyUnreachable
+			}
+		}
+	}
+}
+
+// computeWindow computes the range of each job of window whose sources have all arrived.
+func (d *derivation) computeWindow(window []*stripeJob) {
+	var ranges []StripeRange
+	var computed []*stripeJob
+	for _, job := range window {
+		if d.isInterrupted || slices.ContainsFunc(job.sources, func(shard *sourceShard) bool { return shard.bytes == nil }) {
+			continue
+		}
+		next := StripeRange{JobIndex: job.index, Offset: job.offset, Length: job.getRangeLength(), Sources: make([]ShardBytes, len(job.sources))}
+		for index, shard := range job.sources {
+			next.Sources[index], shard.bytes = ShardBytes{shard.Label.Object, shard.bytes}, nil
+		}
+		ranges, computed = append(ranges, next), append(computed, job)
+	}
+	d.writer.ComputeRanges(ranges, func(results []RangeResult) {
+		for index, result := range results {
+			d.recordRange(computed[index], result)
+		}
+		d.endRound()
+	})
+}
+
+func (d *derivation) recordRange(job *stripeJob, result RangeResult) {
+	d.lastErr = cmp.Or(result.Err, d.lastErr)
+	wrongIndex := slices.IndexFunc(job.sources, func(shard *sourceShard) bool { return shard.Label.Object == result.WrongSource })
+	switch {
+	case result.Err == nil:
+		job.offset += job.getRangeLength()
+		job.isEnded = job.offset == job.Stripe.Length
+	case result.IsStripeWrong:
+		d.reactor.Logger.Error("the parity of a stripe does not match its members", "group", d.group, "stripe", job.Stripe.ID)
+		d.report.WrongStripes = appendDistinct(d.report.WrongStripes, job.Stripe.ID)
+		job.distrustParity()
+	case wrongIndex >= 0:
+		d.report.FailedHolders = appendDistinct(d.report.FailedHolders, job.sources[wrongIndex].Holder)
+		job.sources[wrongIndex].distrust = maxPenalty
+	default: // The disk has failed.
+		d.jobs = nil
+	}
+}
+
+// endRound asks the group for the current holders if one has not answered, because a peer that has left names no successor.
+func (d *derivation) endRound() {
+	if !d.hasLostHolder || d.isInterrupted {
+		d.scheduleRound()
+		return
+	}
+	callGroup(d.localPeer, d.group, &protocol.GetDerivation{Transfer: d.transfer}, queryTimeout, func(work *protocol.Derivation, err error) {
+		if err == nil {
+			updateHolders(d.jobs, work.Jobs)
+		}
+		d.scheduleRound()
+	})
+}
+
+func (d *derivation) scheduleRound() {
+	if d.idleRoundCount == 0 || d.isInterrupted {
+		d.startRound()
+	} else {
+		d.retryTimer.Reset(d.reactor.AddJitter(sourceRetryDelays.GetDelay(d.idleRoundCount - 1)))
+	}
+}
+
+func (d *derivation) finishRounds() {
+	if len(d.report.FailedHolders)+len(d.report.WrongStripes) > 0 {
+		callGroup(d.localPeer, d.group, &d.report, queryTimeout, func(*protocol.Done, error) {}) // The next derivation repeats a lost report.
+	}
+	if d.isInterrupted {
+		d.done(nil, protocol.NewError(protocol.CodeUnreachable, "derivation %d was interrupted", d.transfer))
+		return
+	}
+	d.writer.SyncBytes(func(verified []protocol.Label, err error) {
+		if err == nil && len(verified) == 0 {
+			err = protocol.NewError(protocol.CodeHolderUnreachable, "no stripe of derivation %d has enough sources; the last error is: %v", d.transfer, d.lastErr)
+		}
+		d.done(verified, err)
+	})
+}
+
+// Interrupt implements IncomingStream. The step that is running, or the timer, ends the rounds.
+func (d *derivation) Interrupt() {
+	d.isInterrupted = true
+	for _, cancel := range d.cancelFetches {
+		cancel()
+	}
+	if d.retryTimer.IsRunning() {
+		d.retryTimer.Reset(0)
+	}
+}
+
+// WriteKeys implements IncomingStream.
+func (d *derivation) WriteKeys(history protocol.TimelineID, done func(error)) {
+	d.writer.WriteKeys(history, done)
+}
+
+// Finish implements IncomingStream.
+func (d *derivation) Finish(reply protocol.Message) {
+	if failure, hasFailed := reply.(*protocol.Error); hasFailed {
+		d.reactor.Logger.Info("a derivation failed", "group", d.group, "error", failure)
+	}
+	d.writer.Close()
+}
+
+func appendDistinct[Element comparable](elements []Element, added Element) []Element {
+	if slices.Contains(elements, added) {
+		return elements
+	}
+	return append(elements, added)
+}

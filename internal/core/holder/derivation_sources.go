@@ -1,0 +1,176 @@
+package holder
+
+import (
+	"cmp"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+const (
+	// maxRangeLength bounds the bytes of one shard in one request. A longer stripe is read in ranges, each from the holder
+	// that the shard has by then: on a busy link a large document needs longer than it stays on one peer.
+	maxRangeLength = 1 << 20
+	// maxWindowSize bounds the source bytes that one derivation has in memory. It is one range of the widest stripe.
+	maxWindowSize = protocol.MaxColumnCount * maxRangeLength
+)
+
+// penalty rates the failures of a shard.
+type penalty int
+
+const (
+	// penaltyTransient is for a holder that is busy, or a copy that has moved. With sourceRetryDelays, maxPenalty of them take half a minute.
+	penaltyTransient penalty = 1
+	// penaltyUnreachable gives a holder a second attempt. Each can cost a stall timeout.
+	penaltyUnreachable = maxPenalty / 2
+	// At maxPenalty a shard is no source any more.
+	maxPenalty penalty = 12
+)
+
+// sourceShard is a shard that a derivation may read.
+type sourceShard struct {
+	protocol.ShardLocation
+	isOutput bool    // The derivation replaces this copy.
+	penalty  penalty // For the failures since its bytes last arrived.
+	distrust penalty // For the wrong results that it has had a part in.
+	bytes    []byte  // Of the job's current range. Nil until they have arrived.
+}
+
+// stripeJob is the progress of a derivation on one stripe.
+type stripeJob struct {
+	*protocol.DerivationJob
+	index   int
+	shards  []*sourceShard
+	sources []*sourceShard // They stay the same from the first range to the last, because a digest covers a whole shard.
+	offset  int64          // Of the next range.
+	isEnded bool
+}
+
+func newStripeJob(job *protocol.DerivationJob, index int) *stripeJob {
+	created := &stripeJob{DerivationJob: job, index: index}
+	for _, location := range job.Stripe.Shards {
+		// Without its key, a column could not be checked.
+		if id := location.Label.Object; id.IsParity() || location.Key != (protocol.MemberKey{}) {
+			isOutput := slices.ContainsFunc(job.Outputs, func(output protocol.Label) bool { return output.Object == id })
+			created.shards = append(created.shards, &sourceShard{ShardLocation: location, isOutput: isOutput})
+		}
+	}
+	return created
+}
+
+func (j *stripeJob) getSourceCount() int {
+	return j.Stripe.ColumnSlots.CountSlots() - len(j.Stripe.Fillers)
+}
+
+func (j *stripeJob) getRangeLength() int64 { return min(j.Stripe.Length-j.offset, maxRangeLength) }
+
+// distrustParity takes the result that intact sources decode to a wrong digest: one of their parity rows belongs to other columns.
+// Only a rebuild starts again, with other rows. Its document's digest checks every source, which a new parity row would not.
+func (j *stripeJob) distrustParity() {
+	j.offset, j.isEnded = 0, true
+	rebuildsDocument := slices.ContainsFunc(j.Outputs, func(output protocol.Label) bool { return !output.Object.IsParity() })
+	for _, shard := range j.sources {
+		if shard.Label.Object.IsParity() && rebuildsDocument {
+			shard.distrust += maxPenalty / 2
+			j.isEnded = false
+		}
+	}
+}
+
+// updateHolders gives each shard of jobs the holder that it has in current. A new holder starts without a penalty.
+func updateHolders(jobs []*stripeJob, current []protocol.DerivationJob) {
+	holders := map[protocol.ObjectID]protocol.PeerID{}
+	for _, job := range current {
+		for _, location := range job.Stripe.Shards {
+			holders[location.Label.Object] = location.Holder
+		}
+	}
+	for _, job := range jobs {
+		for _, shard := range job.shards {
+			if holder, isListed := holders[shard.Label.Object]; isListed && holder != shard.Holder {
+				shard.Holder, shard.penalty = holder, 0
+			}
+		}
+	}
+}
+
+// updateSources chooses the sources of the next range, and reports whether there are enough. It starts the stripe again if it has lost one.
+func (j *stripeJob) updateSources() bool {
+	if j.offset > 0 && !slices.ContainsFunc(j.sources, (*sourceShard).isExcluded) {
+		return true
+	}
+	previous, isRestarted := j.sources, j.offset > 0
+	j.sources, j.offset = chooseSources(j.shards, j.getSourceCount()), 0
+	for _, shard := range previous {
+		if isRestarted || !slices.Contains(j.sources, shard) {
+			shard.bytes = nil
+		}
+	}
+	return len(j.sources) > 0
+}
+
+func (s *sourceShard) isExcluded() bool { return s.penalty+s.distrust >= maxPenalty }
+
+// getCost counts the group's doubt about a shard like one failure to reach it.
+func (s *sourceShard) getCost() penalty {
+	if s.IsUnavailable || s.isOutput {
+		return s.penalty + s.distrust + penaltyUnreachable
+	}
+	return s.penalty + s.distrust
+}
+
+// chooseSources returns the count shards that are most likely to arrive, or nil if fewer remain.
+//
+// Parity goes before members, because the members are then decoded and compared with their digests, which checks the parity.
+// The slot decides next, so that stripes with shards in the same batches have the same holders as sources.
+func chooseSources(shards []*sourceShard, count int) []*sourceShard {
+	usable := slices.DeleteFunc(slices.Clone(shards), (*sourceShard).isExcluded)
+	if count <= 0 || len(usable) < count {
+		return nil
+	}
+	slices.SortFunc(usable, func(left, right *sourceShard) int {
+		leftID, rightID := left.Label.Object, right.Label.Object
+		return cmp.Or(cmp.Compare(left.getCost(), right.getCost()), cmp.Compare(rightID.GetKind(), leftID.GetKind()), cmp.Compare(leftID.GetSlot(), rightID.GetSlot()))
+	})
+	return usable[:count]
+}
+
+// selectWindow returns the first jobs, whose next ranges are read together.
+// A stripe of several ranges is alone, because the disk takes the outputs of one stripe at a time.
+func selectWindow(jobs []*stripeJob) []*stripeJob {
+	var size int64
+	for index, job := range jobs {
+		size += job.getRangeLength() * int64(job.getSourceCount())
+		if index > 0 && (size > maxWindowSize || max(jobs[0].Stripe.Length, job.Stripe.Length) > maxRangeLength) {
+			return jobs[:index]
+		}
+	}
+	return jobs
+}
+
+// sourceRequest is one ColumnRequest, with the shard and the expected length for each column.
+type sourceRequest struct {
+	ColumnFetch
+	shards []*sourceShard
+}
+
+// planRequests returns the requests for the sources of window that have no bytes yet, with one for each holder unless that is too long.
+func planRequests(id protocol.GroupID, transfer protocol.TransferID, window []*stripeJob) (requests []*sourceRequest) {
+	byHolder := map[protocol.PeerID]*sourceRequest{}
+	for _, job := range window {
+		for _, shard := range job.sources {
+			if shard.bytes != nil {
+				continue
+			}
+			request := byHolder[shard.Holder]
+			if request == nil || len(request.shards) == protocol.MaxBatchCount {
+				request = &sourceRequest{}
+				request.Holder, request.Request = shard.Holder, protocol.ColumnRequest{Group: id, Transfer: transfer, Offset: job.offset, Length: maxRangeLength}
+				byHolder[shard.Holder], requests = request, append(requests, request)
+			}
+			request.Request.Columns = append(request.Request.Columns, protocol.ColumnRef{Stripe: job.Stripe.ID, Object: shard.Label.Object})
+			request.Lengths, request.shards = append(request.Lengths, job.getRangeLength()), append(request.shards, shard)
+		}
+	}
+	return requests
+}
