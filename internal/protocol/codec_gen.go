@@ -1428,6 +1428,67 @@ func (z *ClaimGrants) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ClearFormerHolder) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Holder))
+	o = msgp.AppendUint64(o, uint64(z.LastRebuild))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ClearFormerHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holder")
+				return
+			}
+			z.Holder = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastRebuild")
+				return
+			}
+			z.LastRebuild = Position(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ClearFormerHolder) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Code) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -5078,6 +5139,76 @@ func (z FormatVersion) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z FormerHolder) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.Holder))
+	o = msgp.AppendInt64(o, z.RebuiltCount)
+	o = msgp.AppendUint64(o, uint64(z.LastRebuild))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FormerHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holder")
+				return
+			}
+			z.Holder = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RebuiltCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RebuiltCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastRebuild")
+				return
+			}
+			z.LastRebuild = Position(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FormerHolder) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Generation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint32(o, uint32(z))
@@ -7797,8 +7928,8 @@ func (z *Label) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 42
-	o = append(o, 0xdc, 0x0, 0x2a)
+	// array header, size 43
+	o = append(o, 0xdc, 0x0, 0x2b)
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -7963,6 +8094,11 @@ func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Monitors.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Monitors")
+		return
+	}
+	o, err = z.Parity.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Parity")
 		return
 	}
 	return
@@ -8646,6 +8782,14 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Parity.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parity")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8716,7 +8860,7 @@ func (z *LedgerSnapshot) Msgsize() (s int) {
 	for za0020 := range z.Disputes {
 		s += z.Disputes[za0020].Msgsize()
 	}
-	s += z.Monitors.Msgsize()
+	s += z.Monitors.Msgsize() + z.Parity.Msgsize()
 	return
 }
 
@@ -9549,8 +9693,8 @@ func (z LogSummary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MarkHolders) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
 	for za0001 := range z.Missing {
 		o = msgp.AppendUint64(o, uint64(z.Missing[za0001]))
@@ -9558,6 +9702,10 @@ func (z *MarkHolders) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Returned)))
 	for za0002 := range z.Returned {
 		o = msgp.AppendUint64(o, uint64(z.Returned[za0002]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+	for za0003 := range z.Lost {
+		o = msgp.AppendUint64(o, uint64(z.Lost[za0003]))
 	}
 	o = msgp.AppendDuration(o, z.Elapsed)
 	return
@@ -9622,6 +9770,31 @@ func (z *MarkHolders) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if cap(z.Lost) >= int(zb0006) {
+			z.Lost = (z.Lost)[:zb0006]
+		} else {
+			z.Lost = make([]PeerID, zb0006)
+		}
+		for za0003 := range z.Lost {
+			{
+				var zb0007 uint64
+				zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0003)
+					return
+				}
+				z.Lost[za0003] = PeerID(zb0007)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Elapsed, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Elapsed")
@@ -9644,7 +9817,7 @@ func (z *MarkHolders) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MarkHolders) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Missing) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Returned) * (msgp.Uint64Size)) + msgp.DurationSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Missing) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Returned) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Lost) * (msgp.Uint64Size)) + msgp.DurationSize
 	return
 }
 
@@ -10144,6 +10317,72 @@ func (z *MergeSurvivor) Msgsize() (s int) {
 		s += z.HistorySpanEnds[za0010].Msgsize()
 	}
 	s += msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z MissingHolder) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.Holder))
+	o = msgp.AppendDuration(o, z.Duration)
+	o = msgp.AppendBool(o, z.IsLost)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MissingHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holder")
+				return
+			}
+			z.Holder = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Duration, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Duration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLost, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z MissingHolder) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize
 	return
 }
 
@@ -11379,6 +11618,158 @@ func (z ParityObstacle) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ParitySnapshot) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Stripes)))
+	for za0001 := range z.Stripes {
+		o, err = z.Stripes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stripes", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.MissingHolders)))
+	for za0002 := range z.MissingHolders {
+		o, err = z.MissingHolders[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "MissingHolders", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerHolders)))
+	for za0003 := range z.FormerHolders {
+		o, err = z.FormerHolders[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerHolders", za0003)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.RebuiltCount)
+	o = msgp.AppendUint64(o, z.DerivedByteCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ParitySnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stripes")
+			return
+		}
+		if cap(z.Stripes) >= int(zb0002) {
+			z.Stripes = (z.Stripes)[:zb0002]
+		} else {
+			z.Stripes = make([]StoredStripe, zb0002)
+		}
+		for za0001 := range z.Stripes {
+			bts, err = z.Stripes[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stripes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MissingHolders")
+			return
+		}
+		if cap(z.MissingHolders) >= int(zb0003) {
+			z.MissingHolders = (z.MissingHolders)[:zb0003]
+		} else {
+			z.MissingHolders = make([]MissingHolder, zb0003)
+		}
+		for za0002 := range z.MissingHolders {
+			bts, err = z.MissingHolders[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MissingHolders", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerHolders")
+			return
+		}
+		if cap(z.FormerHolders) >= int(zb0004) {
+			z.FormerHolders = (z.FormerHolders)[:zb0004]
+		} else {
+			z.FormerHolders = make([]FormerHolder, zb0004)
+		}
+		for za0003 := range z.FormerHolders {
+			bts, err = z.FormerHolders[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerHolders", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RebuiltCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RebuiltCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DerivedByteCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DerivedByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ParitySnapshot) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Stripes {
+		s += z.Stripes[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.MissingHolders {
+		s += z.MissingHolders[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.FormerHolders {
+		s += z.FormerHolders[za0003].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ParityStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 10
@@ -12024,8 +12415,8 @@ func (z *PeerStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PendingTransfer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendUint64(o, uint64(z.Sender))
 	o = msgp.AppendUint64(o, uint64(z.Receiver))
@@ -12062,6 +12453,10 @@ func (z *PendingTransfer) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "KeptLabels", za0007)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Stripes)))
+	for za0008 := range z.Stripes {
+		o = msgp.AppendUint64(o, uint64(z.Stripes[za0008]))
 	}
 	return
 }
@@ -12278,6 +12673,31 @@ func (z *PendingTransfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stripes")
+			return
+		}
+		if cap(z.Stripes) >= int(zb0014) {
+			z.Stripes = (z.Stripes)[:zb0014]
+		} else {
+			z.Stripes = make([]StripeID, zb0014)
+		}
+		for za0008 := range z.Stripes {
+			{
+				var zb0015 uint64
+				zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stripes", za0008)
+					return
+				}
+				z.Stripes[za0008] = StripeID(zb0015)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12300,6 +12720,7 @@ func (z *PendingTransfer) Msgsize() (s int) {
 	for za0007 := range z.KeptLabels {
 		s += z.KeptLabels[za0007].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Stripes) * (msgp.Uint64Size))
 	return
 }
 
@@ -15801,6 +16222,112 @@ func (z RelayLegDemand) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ReleaseParity) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
+	for za0001 := range z.Copies {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendBytes(o, (z.Copies[za0001].Object)[:])
+		o = msgp.AppendUint64(o, uint64(z.Copies[za0001].Transfer))
+		o = msgp.AppendUint64(o, uint64(z.Copies[za0001].Version))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReleaseParity) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies")
+			return
+		}
+		if cap(z.Copies) >= int(zb0002) {
+			z.Copies = (z.Copies)[:zb0002]
+		} else {
+			z.Copies = make([]CopyRef, zb0002)
+		}
+		for za0001 := range z.Copies {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copies", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = msgp.ReadExactBytes(bts, (z.Copies[za0001].Object)[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Copies", za0001, "Object")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				{
+					var zb0004 uint64
+					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Copies", za0001, "Transfer")
+						return
+					}
+					z.Copies[za0001].Transfer = TransferID(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				{
+					var zb0005 uint64
+					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Copies", za0001, "Version")
+						return
+					}
+					z.Copies[za0001].Version = Version(zb0005)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ReleaseParity) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Copies) * (25 + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RemoveParity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -18397,6 +18924,178 @@ func (z *StoreItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StoreItem) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len([]byte(z.Name)) + msgp.BytesPrefixSize + len(z.Attributes) + msgp.Int64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Precondition.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *StoredStripe) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 10
+	o = append(o, 0x9a)
+	o = msgp.AppendUint64(o, uint64(z.ID))
+	o = msgp.AppendInt64(o, z.Length)
+	o = msgp.AppendUint64(o, uint64(z.Created))
+	o = msgp.AppendUint16(o, uint16(z.ColumnSlots))
+	o = msgp.AppendUint16(o, uint16(z.UsedSlots))
+	o = msgp.AppendUint16(o, uint16(z.FilledSlots))
+	o = msgp.AppendBool(o, z.IsEncoded)
+	o = msgp.AppendBool(o, z.IsEstablished)
+	o = msgp.AppendInt64(o, int64(z.FirstDeleteAt))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Columns)))
+	for za0001 := range z.Columns {
+		o, err = z.Columns[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Columns", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StoredStripe) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+			z.ID = StripeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Length, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Length")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Created")
+				return
+			}
+			z.Created = TransferID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint16
+			zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ColumnSlots")
+				return
+			}
+			z.ColumnSlots = SlotSet(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint16
+			zb0005, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UsedSlots")
+				return
+			}
+			z.UsedSlots = SlotSet(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint16
+			zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FilledSlots")
+				return
+			}
+			z.FilledSlots = SlotSet(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsEncoded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsEncoded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsEstablished, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsEstablished")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 int64
+			zb0007, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstDeleteAt")
+				return
+			}
+			z.FirstDeleteAt = Timestamp(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Columns")
+			return
+		}
+		if cap(z.Columns) >= int(zb0008) {
+			z.Columns = (z.Columns)[:zb0008]
+		} else {
+			z.Columns = make([]ColumnPlan, zb0008)
+		}
+		for za0001 := range z.Columns {
+			bts, err = z.Columns[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Columns", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *StoredStripe) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Columns {
+		s += z.Columns[za0001].Msgsize()
+	}
 	return
 }
 

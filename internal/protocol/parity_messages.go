@@ -19,6 +19,8 @@ var parityRegistrations = []registration{
 	register[ReportSources](187, allRoles).since(FormatVersioned),
 	register[AwaitProtection](188, storeRoles).since(FormatVersioned),
 	register[Protection](189, noRoles).since(FormatVersioned),
+	register[ClearFormerHolder](192, noRoles).since(FormatVersioned),
+	register[ReleaseParity](201, RolePeer).since(FormatVersioned),
 }
 
 // PrepareDerivation opens a transfer without a sender, whose receiver computes the objects from other shards.
@@ -49,15 +51,31 @@ type RemoveParity struct {
 	IsParityOff bool
 }
 
+// ReleaseParity gives up parity objects that the caller cannot hand off, and has no room or no time to keep. The reply is Done.
+// The ledger skips one that an unavailable member still needs.
+type ReleaseParity struct {
+	Copies []CopyRef // At most MaxCopyRefCount.
+}
+
 // MarkHolders records which holders are missing, so that a later leader continues to count. Only the leader proposes it. The reply is Done.
 type MarkHolders struct {
 	Missing  []PeerID
 	Returned []PeerID
+	// Lost are missing too, and are not expected to return, so that their documents may be rebuilt.
+	Lost []PeerID
 	// Elapsed is added to the duration of each holder that was already missing. One leader has measured it on its own clock.
 	Elapsed time.Duration
 }
 
+// ClearFormerHolder ends a FormerHolder, unless a later rebuild has added to it. Only the leader proposes it. The reply is Done.
+type ClearFormerHolder struct {
+	Holder      PeerID
+	LastRebuild Position
+}
+
+func (*ClearFormerHolder) markCommand() {}
 func (*PrepareDerivation) markCommand() {}
+func (*ReleaseParity) markCommand()     {}
 func (*RemoveParity) markCommand()      {}
 func (*MarkHolders) markCommand()       {}
 

@@ -1,5 +1,7 @@
 package protocol
 
+import "time"
+
 // LedgerSnapshot is the complete state of one group's ledger.
 type LedgerSnapshot struct {
 	Applied          Position
@@ -52,8 +54,46 @@ type LedgerSnapshot struct {
 	HistorySpanEnds []HistoryPoint
 	// ForeignTransfers have copies that the log has contradicted, so a recovery must expect another history. Sorted by transfer and holder.
 	ForeignTransfers []HeldTransfer
-	Disputes         []Dispute  // In object ID order. Empty before FormatVersioned.
-	Monitors         MonitorSet // Zero before FormatVersioned.
+	Disputes         []Dispute      // In object ID order. Empty before FormatVersioned.
+	Monitors         MonitorSet     // Zero before FormatVersioned.
+	Parity           ParitySnapshot // Zero before FormatVersioned.
+}
+
+// ParitySnapshot is the part of a LedgerSnapshot that describes stripes. The parity objects are among the records.
+type ParitySnapshot struct {
+	Stripes          []StoredStripe  // In ID order.
+	MissingHolders   []MissingHolder // In ID order.
+	FormerHolders    []FormerHolder  // In ID order.
+	RebuiltCount     uint64
+	DerivedByteCount uint64
+}
+
+// StoredStripe is the replicated state of one stripe.
+type StoredStripe struct {
+	ID            StripeID
+	Length        int64
+	Created       TransferID // Its first derivation. Of two stripes, the one with the higher value is the newer.
+	ColumnSlots   SlotSet
+	UsedSlots     SlotSet
+	FilledSlots   SlotSet // The used slots that have ever had a member, or a parity object off its encoder.
+	IsEncoded     bool    // The derivation Created has ended.
+	IsEstablished bool
+	FirstDeleteAt Timestamp    // When the first of its members ended, or zero.
+	Columns       []ColumnPlan // Those that still have their keys, in slot order.
+}
+
+// MissingHolder is a holder that MarkHolders has marked.
+type MissingHolder struct {
+	Holder   PeerID
+	Duration time.Duration
+	IsLost   bool
+}
+
+// FormerHolder counts the documents that were rebuilt elsewhere, and that a peer may still have on its disk.
+type FormerHolder struct {
+	Holder       PeerID
+	RebuiltCount int64
+	LastRebuild  Position // Of the last commit that RebuiltCount includes.
 }
 
 // LogSummary describes the surviving logs of one generation.
@@ -91,6 +131,7 @@ type PendingTransfer struct {
 	EarlierVersions []Version   // As in Prepared.
 	// KeptLabels is empty, or has one element per requested object. It is zero unless a version other than the recorded one moves.
 	KeptLabels []Label
+	Stripes    []StripeID // Derivations only; the stripe of each requested object.
 }
 
 // RequestOutcome is the retained result of a store or delete.

@@ -96,6 +96,13 @@ func (id ObjectID) GetKind() ObjectKind {
 // IsParity reports whether the object has KindParity.
 func (id ObjectID) IsParity() bool { return id.GetKind() == KindParity }
 
+// SkipParity returns the lowest ID above those of all parity objects that are in the group of this parity object.
+func (id ObjectID) SkipParity() (next ObjectID) {
+	copy(next[:], id[:2+len(parityMarker)])
+	next[1+len(parityMarker)]++
+	return next
+}
+
 // GetSlot returns the object's placement class, which is also its slot in any stripe.
 func (id ObjectID) GetSlot() Slot { return Slot(id[len(id)-1] % SlotCount) }
 

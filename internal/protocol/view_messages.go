@@ -83,6 +83,13 @@ func ListNamedPeers(reply Message) (peers []PeerID) {
 		return []PeerID{reply.Receiver}
 	case *Record:
 		return []PeerID{reply.GetHolder()}
+	case *ObjectStripes:
+		peers = append(peers, reply.Record.GetHolder())
+		for _, stripe := range reply.Stripes {
+			for _, shard := range stripe.Shards {
+				peers = append(peers, shard.Holder)
+			}
+		}
 	case *ReplicaReport:
 		for index := range reply.Objects {
 			peers = append(peers, reply.Objects[index].Location.Holder)

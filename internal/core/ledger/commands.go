@@ -27,6 +27,20 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 		return l.prepareHandoff(entry, command)
 	case *protocol.PrepareStore:
 		return l.prepareStore(entry, command)
+	case *protocol.PrepareDerivation:
+		return l.prepareDerivation(entry, command)
+	case *protocol.RemoveParity:
+		l.stripes.RemoveParity(command)
+		return &protocol.Done{}
+	case *protocol.ReleaseParity:
+		l.stripes.ReleaseParity(entry.Caller.ID, command)
+		return &protocol.Done{}
+	case *protocol.MarkHolders:
+		l.stripes.MarkHolders(command)
+		return &protocol.Done{}
+	case *protocol.ClearFormerHolder:
+		l.stripes.ClearFormerHolder(command)
+		return &protocol.Done{}
 	case *protocol.Commit:
 		return l.commitTransfer(entry, command)
 	case *protocol.Abort:
@@ -66,10 +80,12 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 	}
 }
 
-// findConflictTest returns nil if command can change no result of GetRecord. A quorum read does not wait for such a command.
+// findConflictTest returns nil if command can change neither the location of a document nor the refusal to read one. A quorum read does not wait for such a command.
 func (l *Ledger) findConflictTest(command protocol.Message) statemachine.ConflictTest {
 	switch command := command.(type) {
 	case *protocol.PrepareHandoff, *protocol.PrepareStore, *protocol.Abort, *protocol.ConfirmWipes, *protocol.SetMonitors:
+		return nil
+	case *protocol.PrepareDerivation, *protocol.RemoveParity, *protocol.ReleaseParity, *protocol.MarkHolders, *protocol.ClearFormerHolder:
 		return nil
 	case *protocol.DeclareFork:
 		if !command.AssumesFork {

@@ -73,7 +73,17 @@ func (l *Ledger) isAbortedCopy(command *protocol.PrepareHandoff, index int) bool
 	return holder != 0 && listed.Transfer < ref.Transfer
 }
 
-// commitTransfer is the only place at which a handoff or a store changes custody.
+func (l *Ledger) prepareDerivation(entry *protocol.LogEntry, command *protocol.PrepareDerivation) protocol.Message {
+	if l.recovery.IsClosed() {
+		return l.newClosedError()
+	}
+	if err := l.checkTransferCapacity(); err != nil {
+		return err
+	}
+	return l.stripes.PrepareDerivation(transfers.NewDerivation(l.applied, entry, command.Encoder), l.route.Group, command)
+}
+
+// commitTransfer is the only place at which a handoff, a store or a derivation changes custody.
 func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Commit) protocol.Message {
 	pending := l.transfers.FindTransfer(command.Transfer)
 	if pending == nil {
@@ -87,7 +97,12 @@ func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Comm
 	for _, index := range pending.ListUnverifiedIndexes(command) {
 		outcome.Codes[index] = protocol.CodeCorrupt
 	}
+	l.stripes.UnmarkHolders(pending.Sender, pending.Receiver)
 	commit := protocol.EpochRecord{Holder: pending.Receiver, CommittedAt: entry.Time}
+	if pending.IsDerivation() {
+		l.stripes.CommitDerivation(pending, command, func(target *records.Object, label protocol.Label) { l.beginEpoch(target, label, commit) })
+		return outcome
+	}
 	for index, code := range outcome.Codes {
 		switch {
 		case code != protocol.CodeOK:
@@ -107,14 +122,20 @@ func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Comm
 }
 
 func (l *Ledger) commitHandoffObject(pending *transfers.Transfer, target *records.Object, commit protocol.EpochRecord) {
-	if l.records.GetHolder(target) != pending.Sender {
+	isRescue := l.records.GetHolder(target) != pending.Sender
+	if isRescue {
 		l.releaseCopy(target) // The holder took no part in this rescue, so the leader must notify it.
 	}
 	label := target.Label
 	label.Transfer = pending.ID
 	l.beginEpoch(target, label, commit)
-	l.handoffCount++
-	l.handoffByteCount += uint64(label.Size)
+	if isRescue {
+		l.stripes.HandleCopyChange(target) // The former holder may be marked as missing.
+	}
+	if !label.Object.IsParity() {
+		l.handoffCount++
+		l.handoffByteCount += uint64(label.Size)
+	}
 }
 
 func (l *Ledger) beginEpoch(target *records.Object, label protocol.Label, commit protocol.EpochRecord) {
@@ -130,6 +151,7 @@ func (l *Ledger) abortTransfer(caller protocol.PeerID, command *protocol.Abort) 
 		return protocol.NewError(protocol.CodeDenied, "%s is not a party to transfer %d", caller, pending.ID)
 	}
 	l.transfers.AbortTransfer(pending)
+	l.stripes.RemoveUnencodedStripes(pending)
 	return &protocol.Done{}
 }
 

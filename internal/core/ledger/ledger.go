@@ -4,7 +4,7 @@
 // replica reaches the same state. The ledger maintains these invariants:
 //
 //   - An object has one current copy, named by the transfer that created it.
-//   - An object has at most one pending handoff. A store or delete cancels it.
+//   - An object has at most one pending handoff or derivation. A store or delete cancels either, and a handoff cancels a derivation.
 //   - An obsolete copy never becomes current or pending in the same generation.
 //     A rescue is no exception: it is a handoff that makes a new copy from a spare one.
 //
@@ -19,6 +19,7 @@ import (
 	"custody/internal/core/ledger/outcomes"
 	"custody/internal/core/ledger/records"
 	"custody/internal/core/ledger/recoverystate"
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/ledger/timeline"
 	"custody/internal/core/ledger/transfers"
 	"custody/internal/protocol"
@@ -33,6 +34,7 @@ type Ledger struct {
 
 	records   *records.Table
 	transfers *transfers.Table
+	stripes   *stripes.Table
 	requests  outcomes.Window // Of stores and deletes.
 	keys      outcomes.Window // Of the applied store items that have a key.
 	wipes     wipeList
@@ -50,8 +52,11 @@ type Ledger struct {
 
 // New returns an empty ledger whose applied position is that of route.
 func New(route protocol.GroupConfig) *Ledger {
-	l := &Ledger{applied: route.Position, route: route, records: records.NewTable()}
+	l := &Ledger{applied: route.Position, route: route}
 	l.transfers = transfers.NewTable(l.GetApplied)
+	l.stripes, l.records = stripes.NewTables(stripes.Ledger{
+		Transfers: l.transfers, GetApplied: l.GetApplied, GetEntryTime: func() protocol.Timestamp { return l.entryTime }, ReleaseCopy: l.releaseCopy,
+	})
 	l.timeline.Reset(l.applied)
 	if l.applied.GetGeneration() > 0 {
 		l.recovery = l.getRecoveryOrEmpty()
@@ -94,6 +99,9 @@ func (l *Ledger) GetRecords() *records.Table { return l.records }
 
 // GetTransfers returns the pending transfers.
 func (l *Ledger) GetTransfers() *transfers.Table { return l.transfers }
+
+// GetStripes returns the stripes, and the holders that are marked as missing.
+func (l *Ledger) GetStripes() *stripes.Table { return l.stripes }
 
 // GetTimeline returns what identifies the applied entries.
 func (l *Ledger) GetTimeline() *timeline.Timeline { return &l.timeline }

@@ -30,7 +30,11 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 	}
 	directories := map[string]bool{}
 	size, scanCount := 0, 0
-	for current := range l.records.IterateObjects(query.Start) {
+	objects := l.records.IterateDocuments(query.Start)
+	if query.IncludesParity && len(query.Prefix) == 0 {
+		objects = l.records.IterateObjects(query.Start)
+	}
+	for current := range objects {
 		if size >= maxPageSize || scanCount == maxPageScanCount {
 			page.HasMore, page.Next = true, current.Label.Object
 			break
@@ -58,7 +62,8 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 		if l.recovery.IsClosed() || !query.OmitDetails && record.Damage == protocol.CodeOK && l.recovery.IsVersionUndecided(current.Label.Object) {
 			record.Damage = protocol.CodeUnrecovered
 		}
-		if query.MaxHoldDuration > 0 && l.records.MeasureHold(current) > query.MaxHoldDuration {
+		l.stripes.DescribeProtection(current, &record)
+		if query.MaxHoldDuration > 0 && !current.Label.Object.IsParity() && l.records.MeasureHold(current) > query.MaxHoldDuration {
 			page.OverdueIndexes = append(page.OverdueIndexes, len(page.Records))
 		}
 		if query.OmitDetails {

@@ -26,12 +26,33 @@ func (l *Ledger) GetRecord(id protocol.ObjectID) (protocol.Record, *protocol.Err
 	return l.records.BuildRecord(found), nil
 }
 
+// GetProtectedRecord is GetRecord with IsProtected and IsDecodable, which no ordinary read needs.
+func (l *Ledger) GetProtectedRecord(id protocol.ObjectID) (protocol.Record, *protocol.Error) {
+	record, err := l.GetRecord(id)
+	if err == nil {
+		l.stripes.DescribeProtection(l.records.FindObject(id), &record)
+	}
+	return record, err
+}
+
+func (l *Ledger) newClosedError() *protocol.Error {
+	return protocol.NewError(protocol.CodeUnrecovered, "group %d is being rebuilt, and waits for peers that may have newer versions", l.route.Group)
+}
+
+// ConfirmColumns answers a request of holder. The requester must be a client, or the encoder of query.Transfer.
+func (l *Ledger) ConfirmColumns(holder protocol.PeerID, query *protocol.ConfirmColumns) (*protocol.ColumnGrants, *protocol.Error) {
+	if l.recovery.IsClosed() {
+		return nil, l.newClosedError()
+	}
+	return l.stripes.GrantColumns(holder, query)
+}
+
 // isDisputed reports whether an object may exist although it has no record. current is nil if it has none.
 func (l *Ledger) isDisputed(id protocol.ObjectID, current *records.Object) bool {
 	return current == nil && l.disputes.FindHolder(id) != 0
 }
 
-// IterateRecords yields the records in object ID order. The caller must not modify or retain them.
+// IterateRecords yields the records, those of parity objects too, in object ID order. The caller must not modify or retain them.
 func (l *Ledger) IterateRecords() iter.Seq[*protocol.Record] {
 	return func(yield func(*protocol.Record) bool) {
 		var record protocol.Record
@@ -100,13 +121,13 @@ func (l *Ledger) getCopyStatus(ref protocol.CopyRef, current *records.Object) pr
 	}
 	if current != nil && current.Label.Transfer == ref.Transfer && (current.Label.Version == ref.Version || !l.recovery.MayHaveAlias(ref.Version)) &&
 		current.Damage != protocol.CodeUnrecovered {
-		if current.Handoff != 0 {
+		if l.transfers.HasPendingHandoff(current) {
 			return protocol.CopyStatusLeaving
 		}
 		return protocol.CopyStatusCurrent
 	}
 	if pending := l.transfers.FindTransfer(ref.Transfer); pending != nil {
-		if pending.IsStore() || len(pending.KeptLabels) > 0 || current != nil && current.Handoff == pending.ID {
+		if pending.IsStore() || len(pending.KeptLabels) > 0 || current != nil && current.Handoff == pending.ID || pending.HasPendingOutput(ref.Object) {
 			return protocol.CopyStatusPending
 		}
 	}

@@ -43,6 +43,7 @@ func (l *Ledger) encodeSections() []byte {
 		l.recovery.WriteSnapshot(snapshot)
 	}
 	l.transfers.WriteSnapshot(snapshot)
+	snapshot.Parity = l.stripes.CreateSnapshot()
 	return protocol.Encode(snapshot)
 }
 
@@ -58,7 +59,10 @@ func (l *Ledger) readSections(snapshot *protocol.LedgerSnapshot) error {
 		l.recovery = l.getRecoveryOrEmpty()
 		l.recovery.ReadSnapshot(snapshot)
 	}
-	return l.transfers.ReadSnapshot(snapshot, l.records)
+	if err := l.transfers.ReadSnapshot(snapshot, l.records); err != nil {
+		return err
+	}
+	return l.stripes.ReadSnapshot(&snapshot.Parity)
 }
 
 // DecodeSnapshot rebuilds a ledger from the result of EncodeSnapshot, or from all parts of an encoder.

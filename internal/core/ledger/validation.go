@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"custody/internal/core/ledger/recoverystate"
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/protocol"
 )
 
@@ -24,7 +25,11 @@ func Validate(caller protocol.Caller, command protocol.Command, isLocal func(pro
 		}
 		return checkCount(len(command.Objects), protocol.MaxBatchCount)
 	case *protocol.Delete:
-		return checkGroup(command.Object, isLocal)
+		return cmp.Or(checkGroup(command.Object, isLocal), CheckDocumentID(command.Object))
+	case *protocol.ReleaseParity:
+		return checkCount(len(command.Copies), protocol.MaxCopyRefCount)
+	case *protocol.PrepareDerivation:
+		return stripes.ValidateDerivation(command)
 	case *protocol.ReportDamage:
 		isWithdrawal := command.Damage == protocol.CodeOK && command.MarkRevision != 0
 		if command.Damage != protocol.CodeMissing && command.Damage != protocol.CodeCorrupt && !isWithdrawal {
@@ -59,7 +64,7 @@ func Validate(caller protocol.Caller, command protocol.Command, isLocal func(pro
 	case *protocol.DiscardVersions:
 		return checkCount(len(command.Versions), protocol.MaxBatchCount)
 	case *protocol.Describe:
-		return checkDetails(command.Name, command.Attributes)
+		return cmp.Or(checkDetails(command.Name, command.Attributes), CheckDocumentID(command.Object))
 	default:
 		return nil
 	}
@@ -81,7 +86,7 @@ func validateItems(items []protocol.StoreItem, isLocal func(protocol.ObjectID) b
 	seen, seenKeys := make(map[protocol.ObjectID]bool, len(items)), map[protocol.RequestID]bool{}
 	for index := range items {
 		item := &items[index]
-		if err := checkGroup(item.Object, isLocal); err != nil {
+		if err := cmp.Or(checkGroup(item.Object, isLocal), CheckDocumentID(item.Object)); err != nil {
 			return err
 		}
 		if err := checkDetails(item.Name, item.Attributes); err != nil {
@@ -114,6 +119,14 @@ func checkDetails(name protocol.SealedName, attributes []byte) *protocol.Error {
 func checkGroup(id protocol.ObjectID, isLocal func(protocol.ObjectID) bool) *protocol.Error {
 	if !isLocal(id) {
 		return newInvalidError("object %s belongs to another group", id)
+	}
+	return nil
+}
+
+// CheckDocumentID refuses the ID of a parity object, which no client may store, delete or read.
+func CheckDocumentID(id protocol.ObjectID) *protocol.Error {
+	if id.IsParity() {
+		return newInvalidError("object %s has kind %s, expected %s", id, id.GetKind(), protocol.KindDocument)
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ type wipeList struct {
 	dropped     map[protocol.PeerID]DroppedWipe // Not replicated state.
 }
 
-// DroppedWipe is the last entry that removed a copy of some holder from the full list of unconfirmed wipes.
+// DroppedWipe is the last entry that made a parity object of some holder obsolete, or removed a copy of that holder from the full list of unconfirmed wipes.
 type DroppedWipe struct {
 	Position protocol.Position
 	Time     protocol.Timestamp
@@ -24,13 +24,23 @@ type DroppedWipe struct {
 
 // addWipe takes the position and the time of the current entry in now.
 func (w *wipeList) addWipe(wipe protocol.UnconfirmedWipe, now DroppedWipe) {
+	// Parity reveals nothing, and is replaced in bulk, so it must not displace the documents.
+	if wipe.Copy.Object.IsParity() {
+		w.dropWipe(wipe.Holder, now)
+		return
+	}
 	if len(w.unconfirmed) == maxUnconfirmedWipeCount {
-		if w.dropped == nil {
-			w.dropped = map[protocol.PeerID]DroppedWipe{}
-		}
-		w.dropped[w.unconfirmed[0].Holder], w.unconfirmed = now, w.unconfirmed[1:]
+		w.dropWipe(w.unconfirmed[0].Holder, now)
+		w.unconfirmed = w.unconfirmed[1:]
 	}
 	w.unconfirmed = append(w.unconfirmed, wipe)
+}
+
+func (w *wipeList) dropWipe(holder protocol.PeerID, now DroppedWipe) {
+	if w.dropped == nil {
+		w.dropped = map[protocol.PeerID]DroppedWipe{}
+	}
+	w.dropped[holder] = now
 }
 
 func (w *wipeList) removeWipes(copies []protocol.CopyRef) {
@@ -41,7 +51,7 @@ func (w *wipeList) removeWipes(copies []protocol.CopyRef) {
 	w.unconfirmed = slices.DeleteFunc(w.unconfirmed, func(wipe protocol.UnconfirmedWipe) bool { return isConfirmed[wipe.Copy] })
 }
 
-// releaseCopy cancels the handoff of a copy that is about to be replaced or deleted, and lists it for wiping.
+// releaseCopy cancels the pending transfer of a copy that is about to be replaced or deleted, and lists it for wiping.
 func (l *Ledger) releaseCopy(target *records.Object) {
 	l.transfers.CancelHandoff(target)
 	l.wipes.addWipe(protocol.UnconfirmedWipe{Holder: l.records.GetHolder(target), Copy: target.Label.GetRef()}, DroppedWipe{l.applied, l.entryTime})

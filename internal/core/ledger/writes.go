@@ -47,6 +47,13 @@ func (l *Ledger) prepareStore(entry *protocol.LogEntry, command *protocol.Prepar
 			opened.Codes[index] = l.checkPrecondition(item.Object, l.records.FindObject(item.Object), item.Precondition)
 		}
 	}
+	var written []protocol.ObjectID
+	for _, item := range opened.IteratePendingItems {
+		written = append(written, item.Object)
+	}
+	if refusal := l.stripes.CheckWrites(written...); refusal != nil {
+		return refusal
+	}
 	return l.transfers.OpenTransfer(opened)
 }
 
@@ -147,6 +154,9 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 		code = l.recovery.GetAbsentDeleteCode(command)
 	}
 	if code == protocol.CodeOK {
+		if refusal := l.stripes.CheckWrites(command.Object); refusal != nil {
+			return refusal
+		}
 		var deleted *protocol.Label
 		nextVersion := protocol.Version(l.transfers.GetFirstUndecided())
 		if target != nil {

@@ -62,6 +62,9 @@ func (s *Service) reportObjects(replica *multiraft.Replica, objects []protocol.O
 
 // locateObject returns an empty Location beside any error.
 func locateObject(state *ledger.Ledger, id protocol.ObjectID) (protocol.Location, *protocol.Error) {
+	if err := ledger.CheckDocumentID(id); err != nil {
+		return protocol.Location{}, err
+	}
 	record, err := state.GetRecord(id)
 	return protocol.Location{Holder: record.GetHolder(), Copy: record.Label.GetRef(), Tag: record.Label.GetTag(), Damage: record.Damage}, err
 }

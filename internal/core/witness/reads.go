@@ -3,6 +3,7 @@ package witness
 import (
 	"time"
 
+	"custody/internal/core/ledger"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
@@ -48,9 +49,18 @@ func (r *reader) answerQuery(caller protocol.Caller, query protocol.Message, rep
 		})
 	case *protocol.GetRecord:
 		r.answerConfirmed(reply, func() protocol.Message {
-			record, err := r.leader.GetLedger().GetRecord(request.Object)
+			if err := ledger.CheckDocumentID(request.Object); err != nil && caller.Role != protocol.RoleAdministrator { // An audit checks parity too.
+				return err
+			}
+			record, err := r.leader.GetLedger().GetProtectedRecord(request.Object)
 			return selectReply(&record, err)
 		})
+	case *protocol.GetStripes:
+		r.answerConfirmed(reply, func() protocol.Message { return r.getStripes(request.Object) })
+	case *protocol.GetDerivation:
+		r.answerConfirmed(reply, func() protocol.Message { return r.getDerivation(caller.ID, request.Transfer) })
+	case *protocol.ConfirmColumns:
+		r.answerConfirmed(reply, func() protocol.Message { return r.confirmColumns(caller.ID, request) })
 	case *protocol.ListRecords:
 		r.answerConfirmed(reply, func() protocol.Message { return r.leader.GetLedger().ListRecords(request) })
 	case *protocol.GetGroupStatus:
@@ -74,6 +84,7 @@ func (r *reader) answerConfirmed(reply replyFunc, evaluate func() protocol.Messa
 func (r *reader) getGroupStatus(caller protocol.Caller, query *protocol.GetGroupStatus) *protocol.GroupStatus {
 	status := r.leader.GetLedger().GetStatus(query, r.reactor.Clock.GetWallTime(), r.table.Orders.GetSettings().Epoch+protocol.GracePeriod)
 	status.Term = r.leader.GetTerm()
+	r.leader.GetLedger().GetStripes().CompleteStatus(status, query.IncludeHolders)
 	for index, load := range status.Holders {
 		if caller.Role == protocol.RoleAdministrator && r.table.Peers.IsAbsent(load.Holder) {
 			record, _ := r.table.Peers.GetPeer(load.Holder)

@@ -16,12 +16,12 @@ func (t *Table) NewCursor() Cursor { return Cursor{table: t} }
 func (c *Cursor) FindObject(id protocol.ObjectID) *Object {
 	t := c.table
 	if c.previous == nil {
-		c.previous = t.getObject(t.findIndex(id))
+		c.previous = t.GetObject(t.findIndex(id))
 		return c.previous
 	}
-	if hint := t.getObject(c.previous.successor); hint == nil || hint.Label.Object != id || hint.history == 0 {
+	if hint := t.GetObject(c.previous.successor); hint == nil || hint.Label.Object != id || hint.history == 0 {
 		c.previous.successor = t.findIndex(id)
 	}
-	c.previous = t.getObject(c.previous.successor)
+	c.previous = t.GetObject(c.previous.successor)
 	return c.previous
 }

@@ -3,6 +3,7 @@ package records
 import (
 	"encoding/binary"
 
+	"custody/internal/core/ledger/slab"
 	"custody/internal/protocol"
 )
 
@@ -23,7 +24,7 @@ type detailsBlock struct {
 // detailsArena stores sealed names and attributes, which no handoff reads, in append-only blocks.
 // No byte is ever overwritten, so a slice of an entry stays valid in a reply.
 type detailsArena struct {
-	blocks   slab[blockIndex, detailsBlock]
+	blocks   slab.Slab[blockIndex, detailsBlock]
 	open     blockIndex // Receives new entries.
 	liveSize int
 }
@@ -44,7 +45,7 @@ func parseDetails(entries []byte) (name protocol.SealedName, attributes []byte, 
 // GetDetails returns nil for an empty field. The caller must not modify the results.
 func (t *Table) GetDetails(source *Object) (name protocol.SealedName, attributes []byte) {
 	if source.detailsBlock != 0 {
-		name, attributes, _ = parseDetails(t.details.blocks.getValue(source.detailsBlock).entries[source.detailsOffset:])
+		name, attributes, _ = parseDetails(t.details.blocks.GetValue(source.detailsBlock).entries[source.detailsOffset:])
 	}
 	return name, attributes
 }
@@ -52,7 +53,7 @@ func (t *Table) GetDetails(source *Object) (name protocol.SealedName, attributes
 // SetDetails requires a name and attributes within the limits of package protocol.
 func (t *Table) SetDetails(target *Object, name protocol.SealedName, attributes []byte) {
 	t.removeDetails(target)
-	t.addDetails(t.findIndex(target.Label.Object), name, attributes)
+	t.addDetails(target.Index, name, attributes)
 }
 
 // DescribeObject gives a record of that version its details, unless it has a name.
@@ -65,7 +66,7 @@ func (t *Table) DescribeObject(details *protocol.Describe) {
 }
 
 // addDetails requires that the object at owner has none.
-func (t *Table) addDetails(owner objectIndex, name protocol.SealedName, attributes []byte) {
+func (t *Table) addDetails(owner Index, name protocol.SealedName, attributes []byte) {
 	if len(name) > 0 {
 		t.namedCount++
 	} else if len(attributes) == 0 {
@@ -73,11 +74,11 @@ func (t *Table) addDetails(owner objectIndex, name protocol.SealedName, attribut
 	}
 	arena, size := &t.details, detailsHeaderSize+len(name)+len(attributes)
 	previous := arena.open
-	if previous == 0 || arena.blocks.getValue(previous).getFreeSize() < size {
-		arena.open = arena.blocks.allocateValue()
-		arena.blocks.getValue(arena.open).entries = make([]byte, 0, max(size, min(arena.liveSize/4, maxDetailsBlockSize)))
+	if previous == 0 || arena.blocks.GetValue(previous).getFreeSize() < size {
+		arena.open = arena.blocks.AllocateValue()
+		arena.blocks.GetValue(arena.open).entries = make([]byte, 0, max(size, min(arena.liveSize/4, maxDetailsBlockSize)))
 	}
-	block, target := arena.blocks.getValue(arena.open), t.objects.getValue(owner)
+	block, target := arena.blocks.GetValue(arena.open), t.objects.GetValue(owner)
 	target.detailsBlock, target.detailsOffset = arena.open, uint16(len(block.entries))
 	block.entries = binary.LittleEndian.AppendUint32(block.entries, uint32(owner))
 	block.entries = binary.LittleEndian.AppendUint16(block.entries, uint16(len(name)))
@@ -100,7 +101,7 @@ func (t *Table) removeDetails(target *Object) {
 }
 
 func (t *Table) detachDetails(target *Object) {
-	block := t.details.blocks.getValue(target.detailsBlock)
+	block := t.details.blocks.GetValue(target.detailsBlock)
 	name, _, size := parseDetails(block.entries[target.detailsOffset:])
 	if len(name) > 0 {
 		t.namedCount--
@@ -112,18 +113,18 @@ func (t *Table) detachDetails(target *Object) {
 
 // compactBlock frees a closed block of which over a quarter is garbage, and appends its live entries again.
 func (t *Table) compactBlock(index blockIndex) {
-	block := t.details.blocks.getValue(index)
+	block := t.details.blocks.GetValue(index)
 	if index == t.details.open || 4*block.liveSize >= 3*len(block.entries) {
 		return
 	}
 	for offset := 0; block.liveSize > 0; {
 		name, attributes, size := parseDetails(block.entries[offset:])
-		owner := objectIndex(binary.LittleEndian.Uint32(block.entries[offset:]))
-		if target := t.objects.getValue(owner); target.detailsBlock == index && int(target.detailsOffset) == offset {
+		owner := Index(binary.LittleEndian.Uint32(block.entries[offset:]))
+		if target := t.objects.GetValue(owner); target.detailsBlock == index && int(target.detailsOffset) == offset {
 			t.detachDetails(target)
 			t.addDetails(owner, name, attributes)
 		}
 		offset += size
 	}
-	t.details.blocks.freeValue(index)
+	t.details.blocks.FreeValue(index)
 }

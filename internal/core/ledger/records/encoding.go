@@ -53,7 +53,7 @@ func (e *recordEncoder) appendRecord(buffer []byte, record protocol.Record) []by
 	}
 	e.previousID = label.Object
 	fields := append(append(e.scratch[:0], byte(sharedSize)), label.Object[sharedSize:]...)
-	fields = e.appendBatch(fields, batchFields{label.Transfer, history{record.History, record.HeldSince}})
+	fields = e.appendBatch(fields, batchFields{label.Transfer, history{epochs: record.History, heldSince: record.HeldSince}})
 	fields = binary.AppendUvarint(binary.AppendUvarint(fields, uint64(label.Version)), uint64(label.Size))
 	fields = append(fields, label.Digest[:]...)
 	fields = binary.AppendUvarint(binary.AppendUvarint(fields, record.Epoch), uint64(record.Damage))

@@ -1,9 +1,9 @@
 package records
 
 import (
-	"iter"
 	"time"
 
+	"custody/internal/core/ledger/slab"
 	"custody/internal/protocol"
 )
 
@@ -28,7 +28,7 @@ func (h *history) addEpoch(commit protocol.EpochRecord) history {
 
 // AddEpoch returns the History and HeldSince that follow those of previous after commit.
 func AddEpoch(previous *protocol.Record, commit protocol.EpochRecord) ([protocol.HistoryLength]protocol.EpochRecord, protocol.Timestamp) {
-	next := (&history{previous.History, previous.HeldSince}).addEpoch(commit)
+	next := (&history{epochs: previous.History, heldSince: previous.HeldSince}).addEpoch(commit)
 	return next.epochs, next.heldSince
 }
 
@@ -45,7 +45,7 @@ type historyIndex uint32
 
 // historyTable stores a history once for each batch. Replicas may differ in which equal histories they share.
 type historyTable struct {
-	slab[historyIndex, sharedHistory]
+	slab.Slab[historyIndex, sharedHistory]
 	recent map[history]historyIndex // Allocated by the current entry or snapshot.
 	latest historyIndex
 	clock  holdClock
@@ -60,16 +60,18 @@ type holdClock struct {
 
 // AdvanceClock takes a reading of the monotonic clock. From the first call on, one must precede each command.
 func (t *Table) AdvanceClock(now time.Duration) {
-	clock := &t.histories.clock
-	if !clock.isStarted {
-		clock.isStarted, clock.origin = true, now
+	for kind := range t.histories {
+		clock := &t.histories[kind].clock
+		if !clock.isStarted {
+			clock.isStarted, clock.origin = true, now
+		}
+		clock.elapsed = now - clock.origin
 	}
-	clock.elapsed = now - clock.origin
 }
 
 // MeasureHold returns for how long this replica has known that an object is on its holder.
 func (t *Table) MeasureHold(source *Object) time.Duration {
-	return t.histories.measureHold(t.getHistory(source))
+	return t.histories[source.kind].measureHold(t.getHistory(source))
 }
 
 func (t *historyTable) measureHold(shared *sharedHistory) time.Duration {
@@ -77,7 +79,11 @@ func (t *historyTable) measureHold(shared *sharedHistory) time.Duration {
 }
 
 // ReleaseRecentHistories frees the lookup table through which the objects of one command or snapshot share their histories.
-func (t *Table) ReleaseRecentHistories() { t.histories.recent = nil }
+func (t *Table) ReleaseRecentHistories() {
+	for kind := range t.histories {
+		t.histories[kind].recent = nil
+	}
+}
 
 // internHistory returns the index of a history equal to value. The caller must add an object to its totals.
 func (t *historyTable) internHistory(value *history) historyIndex {
@@ -89,27 +95,28 @@ func (t *historyTable) internHistory(value *history) historyIndex {
 		if t.recent == nil {
 			t.recent = map[history]historyIndex{}
 		}
-		t.latest = t.allocateValue()
-		t.getValue(t.latest).history, t.recent[*value] = *value, t.latest
-		t.getValue(t.latest).knownSince = t.clock.elapsed
+		t.latest = t.AllocateValue()
+		t.GetValue(t.latest).history, t.recent[*value] = *value, t.latest
+		t.GetValue(t.latest).knownSince = t.clock.elapsed
 	}
 	return t.latest
 }
 
 func (t *historyTable) hasHistory(index historyIndex, value *history) bool {
-	return index != 0 && t.getValue(index).objectCount > 0 && t.getValue(index).history == *value
+	return index != 0 && t.GetValue(index).objectCount > 0 && t.GetValue(index).history == *value
 }
 
 func (t *historyTable) freeIfUnused(index historyIndex) {
-	if t.getValue(index).objectCount == 0 {
-		t.freeValue(index)
+	if t.GetValue(index).objectCount == 0 {
+		t.FreeValue(index)
 	}
 }
 
-func (t *historyTable) iterateHistories() iter.Seq[*sharedHistory] {
-	return func(yield func(*sharedHistory) bool) {
-		for index := range t.lastIndex {
-			if shared := t.getValue(index + 1); shared.objectCount > 0 && !yield(shared) {
+// iterateHistories yields each history in use, and the kind of its objects.
+func (t *Table) iterateHistories(yield func(*sharedHistory, protocol.ObjectKind) bool) {
+	for kind := range t.histories {
+		for index := range t.histories[kind].GetLastIndex() {
+			if shared := t.histories[kind].GetValue(index + 1); shared.objectCount > 0 && !yield(shared, protocol.ObjectKind(kind)) {
 				return
 			}
 		}

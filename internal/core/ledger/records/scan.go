@@ -14,19 +14,19 @@ type HeldCopy struct {
 }
 
 // ScanCursor is the progress of a scan of one table. A scan starts from the zero value.
-type ScanCursor struct{ visited objectIndex }
+type ScanCursor struct{ visited Index }
 
 // ScanCopies visits a bounded number of copies, and reports whether the scan is complete. Commands may apply between
 // two calls. The scan visits once each object that exists throughout, in an order that differs between replicas.
 func (t *Table) ScanCopies(cursor *ScanCursor, visit func(HeldCopy)) (isComplete bool) {
-	for end := min(cursor.visited+scanPartLength, t.objects.lastIndex); cursor.visited < end; {
+	for end := min(cursor.visited+scanPartLength, t.objects.GetLastIndex()); cursor.visited < end; {
 		cursor.visited++
-		if current := t.objects.getValue(cursor.visited); current.history != 0 {
+		if current := t.objects.GetValue(cursor.visited); current.history != 0 {
 			shared := t.getHistory(current)
 			visit(HeldCopy{Ref: current.Label.GetRef(), Holder: shared.getHolder(), HeldSince: shared.heldSince, Damage: current.Damage})
 		}
 	}
-	return cursor.visited == t.objects.lastIndex
+	return cursor.visited == t.objects.GetLastIndex()
 }
 
 // FindRecordedCopy returns the recorded copy of an object and its holder, or zero values.

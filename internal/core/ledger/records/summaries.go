@@ -8,17 +8,20 @@ import (
 
 // The queries in this file take constant time, or time for each batch instead of each record.
 
-// GetObjectCount returns the number of records.
+// GetObjectCount returns the number of records, which includes the parity objects.
 func (t *Table) GetObjectCount() int { return t.index.Len() }
 
-// GetUnrecoveredCount returns the number of records whose damage is CodeUnrecovered.
+// GetDocumentCount is GetObjectCount without the parity objects.
+func (t *Table) GetDocumentCount() int { return t.index.Len() - t.parityCount }
+
+// GetUnrecoveredCount returns the number of documents whose damage is CodeUnrecovered.
 func (t *Table) GetUnrecoveredCount() int64 { return t.unrecoveredCount }
 
 // GetMeanObjectSize returns the mean size of the current copies, and at least 1.
 func (t *Table) GetMeanObjectSize() int64 { return max(1, t.byteCount/int64(max(1, t.index.Len()))) }
 
 func (t *Table) hasHistory(matches func(*sharedHistory) bool) bool {
-	for shared := range t.histories.iterateHistories() {
+	for shared := range t.iterateHistories {
 		if matches(shared) {
 			return true
 		}
@@ -38,7 +41,7 @@ func (t *Table) MayNeedSpare(isRevoked func(protocol.PeerID) bool) bool {
 
 // CountRecordsOf returns the number of records that name holder.
 func (t *Table) CountRecordsOf(holder protocol.PeerID) (recordCount int) {
-	for shared := range t.histories.iterateHistories() {
+	for shared := range t.iterateHistories {
 		if shared.getHolder() == holder {
 			recordCount += int(shared.objectCount)
 		}
@@ -46,12 +49,35 @@ func (t *Table) CountRecordsOf(holder protocol.PeerID) (recordCount int) {
 	return recordCount
 }
 
-// HasUnrecoveredRecord reports whether such a record names holder. It reads the records only if holder has a damaged one.
+// CountUnavailableDocuments returns the number of documents whose copy is damaged, or is on one of missingHolders.
+func (t *Table) CountUnavailableDocuments(missingHolders map[protocol.PeerID]protocol.MissingHolder) (count int64) {
+	for shared, kind := range t.iterateHistories {
+		switch _, isMissing := missingHolders[shared.getHolder()]; {
+		case kind == protocol.KindParity:
+		case isMissing:
+			count += int64(shared.objectCount)
+		default:
+			count += int64(shared.damagedCount)
+		}
+	}
+	return count
+}
+
+// CollectHolders returns the set of the peers that any record names.
+func (t *Table) CollectHolders() map[protocol.PeerID]bool {
+	holders := map[protocol.PeerID]bool{}
+	for shared := range t.iterateHistories {
+		holders[shared.getHolder()] = true
+	}
+	return holders
+}
+
+// HasUnrecoveredRecord reports whether the record of such a document names holder. It reads the records only if holder has a damaged one.
 func (t *Table) HasUnrecoveredRecord(holder protocol.PeerID) bool {
 	if t.unrecoveredCount == 0 || !t.hasHistory(func(shared *sharedHistory) bool { return shared.damagedCount > 0 && shared.getHolder() == holder }) {
 		return false
 	}
-	for current := range t.IterateObjects(protocol.ObjectID{}) {
+	for current := range t.IterateDocuments(protocol.ObjectID{}) {
 		if current.Damage == protocol.CodeUnrecovered && t.GetHolder(current) == holder {
 			return true
 		}
@@ -62,14 +88,14 @@ func (t *Table) HasUnrecoveredRecord(holder protocol.PeerID) bool {
 // Summarize returns the fields of a GroupStatus that describe records.
 // An object is overdue once it has had one holder for longer than maxHoldDuration.
 func (t *Table) Summarize(includesHolders bool, now protocol.Timestamp, maxHoldDuration time.Duration) *protocol.GroupStatus {
-	status := &protocol.GroupStatus{NamelessCount: int64(t.index.Len() - t.namedCount)}
+	status := &protocol.GroupStatus{NamelessCount: int64(t.GetDocumentCount() - t.namedCount)}
 	holderIndexes := map[protocol.PeerID]int{}
 	var total protocol.HolderLoad
-	for shared := range t.histories.iterateHistories() {
-		heldSince := min(shared.heldSince, now-protocol.Timestamp(t.histories.measureHold(shared).Milliseconds()))
+	for shared, kind := range t.iterateHistories {
+		heldSince := min(shared.heldSince, now-protocol.Timestamp(t.histories[kind].measureHold(shared).Milliseconds()))
 		isOverdue := now.Sub(heldSince) > maxHoldDuration
-		addHistoryLoad(&total, shared, isOverdue)
-		if status.OldestHeldSince == 0 || heldSince < status.OldestHeldSince {
+		addHistoryLoad(&total, shared, kind, isOverdue)
+		if kind == protocol.KindDocument && (status.OldestHeldSince == 0 || heldSince < status.OldestHeldSince) {
 			status.OldestHeldSince = heldSince
 		}
 		if !includesHolders {
@@ -80,14 +106,20 @@ func (t *Table) Summarize(includesHolders bool, now protocol.Timestamp, maxHoldD
 			index = len(status.Holders)
 			holderIndexes[shared.getHolder()], status.Holders = index, append(status.Holders, protocol.HolderLoad{Holder: shared.getHolder()})
 		}
-		addHistoryLoad(&status.Holders[index], shared, isOverdue)
+		addHistoryLoad(&status.Holders[index], shared, kind, isOverdue)
 	}
 	status.ObjectCount, status.ByteCount = total.ObjectCount, total.ByteCount
 	status.OverdueCount, status.DamagedCount = total.OverdueCount, total.DamagedCount
+	status.Parity.ObjectCount, status.Parity.ByteCount = total.ParityCount, total.ParityByteCount
 	return status
 }
 
-func addHistoryLoad(load *protocol.HolderLoad, shared *sharedHistory, isOverdue bool) {
+func addHistoryLoad(load *protocol.HolderLoad, shared *sharedHistory, kind protocol.ObjectKind, isOverdue bool) {
+	if kind == protocol.KindParity {
+		load.ParityCount += int64(shared.objectCount)
+		load.ParityByteCount += shared.byteCount
+		return
+	}
 	load.ObjectCount += int64(shared.objectCount)
 	load.ByteCount += shared.byteCount
 	load.DamagedCount += int64(shared.damagedCount)

@@ -10,40 +10,60 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"custody/internal/core/ledger/slab"
 	"custody/internal/protocol"
 )
 
-// Object is the fixed-size part of a record: 104 bytes without pointers. Its address is stable until RemoveObject.
+// Object is the fixed-size part of a record: 112 bytes without pointers. Its address is stable until RemoveObject.
 // Only the methods of Table may change Label, Epoch and Damage, because totals and running snapshots depend on them.
 type Object struct {
 	Label         protocol.Label
 	Epoch         uint64
 	Handoff       protocol.TransferID // The pending handoff, or zero. Package transfers maintains it.
+	Index         Index               // Of this object. Replicas may differ in it.
+	Stripe        StripeIndex         // The newest stripe that has the object as a shard, or zero. Package stripes maintains it.
 	history       historyIndex        // Zero only in a free object.
-	successor     objectIndex         // A hint for Cursor, which is not replicated state.
+	successor     Index               // A hint for Cursor, which is not replicated state.
 	detailsBlock  blockIndex          // Zero if the record has neither a name nor attributes.
 	detailsOffset uint16
 	Damage        protocol.Code
+	kind          protocol.ObjectKind // Of Label.Object.
 }
 
-type objectIndex uint32
+// Index identifies an Object within its table. Zero stands for none.
+type Index uint32
+
+// StripeIndex identifies a stripe within the memory of one ledger. Zero stands for none.
+type StripeIndex uint32
+
+// Observer learns of every change to the records but an ordinary handoff, whichever command makes it.
+type Observer interface {
+	// HandleNewVersion follows the insertion of a record, and a change of its version.
+	HandleNewVersion(*Object)
+	// HandleEndingVersion precedes the removal of a record, and a change of its version.
+	HandleEndingVersion(*Object)
+	// HandleCopyChange follows a change of the damage, and a handoff that has replaced a damaged copy or one on its encoder.
+	HandleCopyChange(*Object)
+}
 
 // indexEntry repeats the start of the ID, so that a search rarely reads another object than its result.
 type indexEntry struct {
 	idPrefix uint32
-	object   objectIndex // Zero in a search key, whose ID is Table.searchedID.
+	object   Index // Zero in a search key, whose ID is Table.searchedID.
 }
 
 // Table is the set of a ledger's records.
 type Table struct {
 	index     *btree.BTreeG[indexEntry]
-	objects   slab[objectIndex, Object]
-	histories historyTable
+	objects   slab.Slab[Index, Object]
+	histories [protocol.KindParity + 1]historyTable // By kind, which keeps the totals of documents apart.
 	details   detailsArena
+	observer  Observer
 
 	byteCount        int64 // Sum of the current copies' sizes.
 	namedCount       int
-	unrecoveredCount int64
+	parityCount      int
+	unrecoveredCount int64 // Of documents.
 
 	// These fields are not replicated state.
 	commitObserver func(protocol.Event)
@@ -52,8 +72,8 @@ type Table struct {
 }
 
 // NewTable returns a table without records.
-func NewTable() *Table {
-	t := &Table{}
+func NewTable(observer Observer) *Table {
+	t := &Table{observer: observer}
 	t.index = btree.NewBTreeGOptions(t.isEntryLess, btree.Options{NoLocks: true})
 	return t
 }
@@ -69,7 +89,7 @@ func (t *Table) getEntryID(entry indexEntry) protocol.ObjectID {
 	if entry.object == 0 {
 		return t.searchedID
 	}
-	return t.objects.getValue(entry.object).Label.Object
+	return t.objects.GetValue(entry.object).Label.Object
 }
 
 // newSearchKey returns a key that is valid until the next call.
@@ -79,22 +99,22 @@ func (t *Table) newSearchKey(id protocol.ObjectID) indexEntry {
 }
 
 // findIndex returns zero if id has no record.
-func (t *Table) findIndex(id protocol.ObjectID) objectIndex {
+func (t *Table) findIndex(id protocol.ObjectID) Index {
 	entry, _ := t.index.Get(t.newSearchKey(id))
 	return entry.object
 }
 
-// getObject returns nil for index 0.
-func (t *Table) getObject(index objectIndex) *Object {
+// GetObject returns nil for index 0. The caller must not change the replicated fields of the result.
+func (t *Table) GetObject(index Index) *Object {
 	if index == 0 {
 		return nil
 	}
-	return t.objects.getValue(index)
+	return t.objects.GetValue(index)
 }
 
 // FindObject returns nil if id has no record. The caller may then insert one, or else change or remove the result.
 func (t *Table) FindObject(id protocol.ObjectID) *Object {
-	found := t.getObject(t.findIndex(id))
+	found := t.GetObject(t.findIndex(id))
 	t.preserveObject(id, found)
 	return found
 }
@@ -102,12 +122,30 @@ func (t *Table) FindObject(id protocol.ObjectID) *Object {
 // IterateObjects yields the objects from start on, in ID order.
 func (t *Table) IterateObjects(start protocol.ObjectID) iter.Seq[*Object] {
 	return func(yield func(*Object) bool) {
-		t.index.Ascend(t.newSearchKey(start), func(entry indexEntry) bool { return yield(t.objects.getValue(entry.object)) })
+		t.index.Ascend(t.newSearchKey(start), func(entry indexEntry) bool { return yield(t.objects.GetValue(entry.object)) })
+	}
+}
+
+// IterateDocuments is IterateObjects without the parity objects. Those of one group have adjacent IDs, so one search skips them all.
+func (t *Table) IterateDocuments(start protocol.ObjectID) iter.Seq[*Object] {
+	return func(yield func(*Object) bool) {
+		for next, hasNext := start, true; hasNext; {
+			hasNext = false
+			for current := range t.IterateObjects(next) {
+				if current.kind == protocol.KindParity {
+					next, hasNext = current.Label.Object.SkipParity(), true
+					break
+				}
+				if !yield(current) {
+					return
+				}
+			}
+		}
 	}
 }
 
 func (t *Table) getHistory(source *Object) *sharedHistory {
-	return t.histories.getValue(source.history)
+	return t.histories[source.kind].GetValue(source.history)
 }
 
 // GetHolder returns the peer that has the recorded copy.
@@ -132,7 +170,9 @@ func (t *Table) addToTotals(source *Object, sign int32) {
 	if source.Damage != protocol.CodeOK {
 		shared.damagedCount += sign
 	}
-	if source.Damage == protocol.CodeUnrecovered {
+	if source.kind == protocol.KindParity {
+		t.parityCount += int(sign)
+	} else if source.Damage == protocol.CodeUnrecovered {
 		t.unrecoveredCount += int64(sign)
 	}
 }
@@ -140,38 +180,49 @@ func (t *Table) addToTotals(source *Object, sign int32) {
 // InsertObject requires that FindObject has found no record of that ID. It copies the name and the attributes.
 func (t *Table) InsertObject(record protocol.Record) *Object {
 	entry := t.newSearchKey(record.Label.Object)
-	entry.object = t.objects.allocateValue()
-	inserted := t.objects.getValue(entry.object)
+	entry.object = t.objects.AllocateValue()
+	inserted, kind := t.objects.GetValue(entry.object), record.Label.Object.GetKind()
 	*inserted = Object{
-		Label: record.Label, Epoch: record.Epoch, Damage: record.Damage,
-		history: t.histories.internHistory(&history{epochs: record.History, heldSince: record.HeldSince}),
+		Label: record.Label, Epoch: record.Epoch, Damage: record.Damage, Index: entry.object, kind: kind,
+		history: t.histories[kind].internHistory(&history{epochs: record.History, heldSince: record.HeldSince}),
 	}
 	t.addToTotals(inserted, 1)
 	t.addDetails(entry.object, record.Name, record.Attributes)
 	t.index.Load(entry)
+	t.observer.HandleNewVersion(inserted)
 	return inserted
 }
 
 // RemoveObject requires that the object has no pending handoff.
 func (t *Table) RemoveObject(removed *Object) {
+	t.observer.HandleEndingVersion(removed)
 	t.removeDetails(removed)
 	t.addToTotals(removed, -1)
-	t.histories.freeIfUnused(removed.history)
+	t.histories[removed.kind].freeIfUnused(removed.history)
 	entry, _ := t.index.Delete(t.newSearchKey(removed.Label.Object))
-	t.objects.freeValue(entry.object)
+	t.objects.FreeValue(entry.object)
 }
 
 // BeginEpoch makes the labelled copy on commit.Holder the current one, in the epoch with the given number.
 func (t *Table) BeginEpoch(target *Object, label protocol.Label, epoch uint64, commit protocol.EpochRecord) {
 	t.preserveObject(label.Object, target) // A pending handoff may have found the target before an encoder began.
-	previous, next := target.history, t.getHistory(target).addEpoch(commit)
+	isNewVersion, wasImpaired := label.Version != target.Label.Version, target.Damage != protocol.CodeOK || target.Label.IsOnEncoder()
+	if isNewVersion {
+		t.observer.HandleEndingVersion(target)
+	}
+	histories, previous, next := &t.histories[target.kind], target.history, t.getHistory(target).addEpoch(commit)
 	t.addToTotals(target, -1)
-	target.history, target.Label, target.Epoch, target.Damage = t.histories.internHistory(&next), label, epoch, protocol.CodeOK
+	target.history, target.Label, target.Epoch, target.Damage = histories.internHistory(&next), label, epoch, protocol.CodeOK
 	t.addToTotals(target, 1)
-	if replaced, current := t.histories.getValue(previous), t.getHistory(target); replaced.getHolder() == commit.Holder {
+	if replaced, current := histories.GetValue(previous), t.getHistory(target); replaced.getHolder() == commit.Holder {
 		current.knownSince = min(current.knownSince, replaced.knownSince)
 	}
-	t.histories.freeIfUnused(previous)
+	histories.freeIfUnused(previous)
+	if isNewVersion {
+		t.observer.HandleNewVersion(target)
+	} else if wasImpaired {
+		t.observer.HandleCopyChange(target)
+	}
 	t.ReportCommit(protocol.Event{Object: label.Object, Epoch: epoch, EpochRecord: commit})
 }
 
@@ -180,14 +231,15 @@ func (t *Table) SetDamage(target *Object, damage protocol.Code) {
 	t.addToTotals(target, -1)
 	target.Damage = damage
 	t.addToTotals(target, 1)
+	t.observer.HandleCopyChange(target)
 }
 
-// ObserveCommits sets a callback, or nil, that runs for each new custody epoch.
+// ObserveCommits sets a callback, or nil, that runs for each new custody epoch of a document.
 func (t *Table) ObserveCommits(observer func(protocol.Event)) { t.commitObserver = observer }
 
 // ReportCommit is for an epoch that began with InsertObject instead of BeginEpoch.
 func (t *Table) ReportCommit(event protocol.Event) {
-	if t.commitObserver != nil {
+	if t.commitObserver != nil && !event.Object.IsParity() {
 		t.commitObserver(event)
 	}
 }

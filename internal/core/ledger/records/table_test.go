@@ -9,9 +9,15 @@ import (
 	"custody/internal/protocol"
 )
 
+type idleObserver struct{}
+
+func (idleObserver) HandleNewVersion(*Object)    {}
+func (idleObserver) HandleEndingVersion(*Object) {}
+func (idleObserver) HandleCopyChange(*Object)    {}
+
 // The IDs share few prefixes, and the details are large enough to fill and compact many blocks.
 func TestStorageAgreesWithAMapOfRecords(t *testing.T) {
-	table, expected, random := NewTable(), map[protocol.ObjectID]protocol.Record{}, rand.New(rand.NewPCG(1, 2))
+	table, expected, random := NewTable(idleObserver{}), map[protocol.ObjectID]protocol.Record{}, rand.New(rand.NewPCG(1, 2))
 	for step := range 100_000 {
 		id := protocol.ObjectID{0: byte(random.IntN(8)), 15: byte(random.IntN(100))}
 		record, target := expected[id], table.FindObject(id)
@@ -42,7 +48,7 @@ func TestStorageAgreesWithAMapOfRecords(t *testing.T) {
 		expected[id] = record
 		if step%1000 == 0 {
 			encoded, _ := table.BeginSnapshot(nil, nil).AppendPart(nil, math.MaxInt)
-			restored := NewTable()
+			restored := NewTable(idleObserver{})
 			if rest, isLast, err := restored.RestoreRecords(&Decoder{}, encoded); len(rest) > 0 || !isLast || err != nil || len(table.encoders) > 0 {
 				t.Fatalf("%d bytes remain, isLast is %t, the error is %v, and %d encoders are attached", len(rest), isLast, err, len(table.encoders))
 			}
@@ -73,13 +79,19 @@ func expectRecords(t *testing.T, table *Table, expected map[protocol.ObjectID]pr
 		t.Fatalf("the totals are %v, expected %v", totals, expectedTotals)
 	}
 	arenaSize := 0
-	for index := range table.details.blocks.lastIndex {
-		arenaSize += len(table.details.blocks.getValue(index + 1).entries)
+	for index := range table.details.blocks.GetLastIndex() {
+		arenaSize += len(table.details.blocks.GetValue(index + 1).entries)
 	}
 	if limit := table.details.liveSize*4/3 + maxDetailsBlockSize; arenaSize > limit {
 		t.Fatalf("the arena has %d bytes, expected at most %d", arenaSize, limit)
 	}
-	if historyCount := int(table.histories.lastIndex) - len(table.histories.freeIndexes); historyCount > len(expected) {
+	historyCount, histories := 0, &table.histories[protocol.KindDocument]
+	for index := range histories.GetLastIndex() {
+		if *histories.GetValue(index + 1) != (sharedHistory{}) {
+			historyCount++
+		}
+	}
+	if historyCount > len(expected) {
 		t.Fatalf("%d histories are allocated for %d records", historyCount, len(expected))
 	}
 }
@@ -87,7 +99,7 @@ func expectRecords(t *testing.T, table *Table, expected map[protocol.ObjectID]pr
 func TestScanInPartsVisitsEachRemainingObjectOnce(t *testing.T) {
 	const objectCount, batchLength = 2*scanPartLength + 1, 100
 	getID := func(index int) protocol.ObjectID { return protocol.ObjectID{byte(index), byte(index >> 8)} }
-	table, visitCounts, partCount := NewTable(), map[protocol.ObjectID]int{}, 1
+	table, visitCounts, partCount := NewTable(idleObserver{}), map[protocol.ObjectID]int{}, 1
 	for index := range objectCount {
 		table.InsertObject(protocol.Record{Label: protocol.Label{Object: getID(index)}})
 	}

@@ -1,7 +1,7 @@
-// Package transfers stores the pending handoffs and stores of one ledger. It maintains these invariants:
+// Package transfers stores the pending handoffs, stores and derivations of one ledger. It maintains these invariants:
 //
 //   - A pending transfer has at least one pending object. Objects only ever leave a transfer.
-//   - An object has at most one pending handoff, which records.Object.Handoff names.
+//   - An object has at most one pending handoff or derivation, which records.Object.Handoff names.
 //   - The key of a store item has at most one pending item.
 package transfers
 
@@ -18,6 +18,8 @@ import (
 type Table struct {
 	pending    []*Transfer              // In ID order.
 	getApplied func() protocol.Position // Returns the ledger's position.
+	// storeCounts has the number of pending store items of each object that has any.
+	storeCounts map[protocol.ObjectID]int
 
 	// These fields are not replicated state.
 	lastStore     protocol.Position
@@ -27,7 +29,7 @@ type Table struct {
 
 // NewTable returns a table without transfers. getApplied returns the position of the entry that its ledger is applying, or has last applied.
 func NewTable(getApplied func() protocol.Position) *Table {
-	return &Table{getApplied: getApplied, lastStore: getApplied()}
+	return &Table{getApplied: getApplied, lastStore: getApplied(), storeCounts: map[protocol.ObjectID]int{}}
 }
 
 // GetLastStore bounds the versions that this log has created. It returns the position of the last store that was opened, or else of ResetPositions.
@@ -80,12 +82,35 @@ func (t *Table) IsPendingStore(id protocol.TransferID, object protocol.ObjectID)
 	return pending != nil && pending.IsStore() && slices.Contains(pending.Objects, object)
 }
 
-// AttachObject adds a record to a new handoff. It replaces an earlier attempt of the same sender, and yields to any other handoff.
+// HasPendingStore reports whether any pending store may still write an object.
+func (t *Table) HasPendingStore(object protocol.ObjectID) bool { return t.storeCounts[object] > 0 }
+
+// HasPendingHandoff reports whether a handoff, and not a derivation, may replace the copy of a record.
+func (t *Table) HasPendingHandoff(source *records.Object) bool {
+	return source.Handoff != 0 && !t.FindTransfer(source.Handoff).IsDerivation()
+}
+
+func (t *Table) addTransfer(added *Transfer) {
+	t.pending = append(t.pending, added)
+	for _, item := range added.IteratePendingItems {
+		t.storeCounts[item.Object]++
+	}
+}
+
+// releaseItem must precede the end of a pending store item.
+func (t *Table) releaseItem(item *protocol.StoreItem) {
+	t.storeCounts[item.Object]--
+	if t.storeCounts[item.Object] == 0 {
+		delete(t.storeCounts, item.Object)
+	}
+}
+
+// AttachObject adds a record to a new handoff. It replaces a derivation or an earlier attempt of the same sender, and yields to any other handoff.
 func (t *Table) AttachObject(opened *Transfer, index int, target *records.Object) {
 	isAvailable := target.Handoff == 0
 	if !isAvailable && target.Handoff != opened.ID {
 		earlier := t.FindTransfer(target.Handoff)
-		isAvailable = earlier.Sender == opened.Sender && earlier.Attempt.IsLess(opened.Attempt)
+		isAvailable = earlier.IsDerivation() || earlier.Sender == opened.Sender && earlier.Attempt.IsLess(opened.Attempt)
 	}
 	if !isAvailable || opened.KeptLabels != nil && opened.isRepeated(index) {
 		opened.Codes[index] = protocol.CodeSuperseded
@@ -103,7 +128,7 @@ func (t *Table) OpenTransfer(opened *Transfer) *protocol.Prepared {
 		t.lastStore = t.getApplied()
 	}
 	if slices.Contains(opened.Codes, protocol.CodeOK) {
-		t.pending = append(t.pending, opened)
+		t.addTransfer(opened)
 	}
 	return opened.GetPrepared()
 }
@@ -118,12 +143,18 @@ func (t *Table) recordEnd(ended *Transfer) {
 // CloseTransfer removes a transfer that commits, or that a later attempt or generation replaces.
 func (t *Table) CloseTransfer(closed *Transfer) {
 	t.recordEnd(closed)
+	for _, item := range closed.IteratePendingItems {
+		t.releaseItem(item)
+	}
 	for _, target := range closed.handoffObjects {
 		if target != nil && target.Handoff == closed.ID {
 			target.Handoff = 0
 		}
 	}
 	t.pending = slices.DeleteFunc(t.pending, func(pending *Transfer) bool { return pending == closed })
+	if len(t.pending) == 0 {
+		t.storeCounts = map[protocol.ObjectID]int{} // A map keeps the memory of its largest size.
+	}
 }
 
 // AbortTransfer removes a transfer that ends without an outcome.
@@ -137,6 +168,11 @@ func (t *Table) AbortTransfer(aborted *Transfer) {
 // cancelObject removes one object from a transfer, and aborts the transfer if none is left.
 func (t *Table) cancelObject(pending *Transfer, index int) {
 	t.recordEnd(pending)
+	if pending.IsStore() {
+		t.releaseItem(&pending.Items[index])
+	} else if target := pending.handoffObjects[index]; target != nil {
+		target.Handoff = 0
+	}
 	pending.Codes[index] = protocol.CodeSuperseded
 	// A batch is usually cancelled in order, so the first search ends at once.
 	if !slices.Contains(pending.Codes[index:], protocol.CodeOK) && !slices.Contains(pending.Codes, protocol.CodeOK) {
@@ -144,12 +180,20 @@ func (t *Table) cancelObject(pending *Transfer, index int) {
 	}
 }
 
-// CancelHandoff removes an object from its pending handoff, if it has one.
+// CancelHandoff removes an object from its pending handoff or derivation, if it has one.
 func (t *Table) CancelHandoff(target *records.Object) {
 	if target.Handoff != 0 {
 		pending := t.FindTransfer(target.Handoff)
-		target.Handoff = 0
 		t.cancelObject(pending, slices.Index(pending.handoffObjects, target))
+	}
+}
+
+// CancelOutputs removes the objects of one stripe from a pending derivation.
+func (t *Table) CancelOutputs(pending *Transfer, stripe protocol.StripeID) {
+	for index, id := range pending.Stripes {
+		if id == stripe && pending.Codes[index] == protocol.CodeOK {
+			t.cancelObject(pending, index)
+		}
 	}
 }
 
@@ -180,9 +224,9 @@ func (t *Table) cancelKeys(items []protocol.StoreItem) {
 }
 
 // ShortenCommit returns a command that has the effect of command in this and every later state.
-// Objects only ever leave a transfer, so the log need not carry digests that all match now.
+// Objects only ever leave a transfer, so the log need not carry digests that all match now. New parity rows have no digest to match.
 func (t *Table) ShortenCommit(command *protocol.Commit) *protocol.Commit {
-	if pending := t.FindTransfer(command.Transfer); pending == nil || len(pending.ListUnverifiedIndexes(command)) > 0 {
+	if pending := t.FindTransfer(command.Transfer); pending == nil || pending.IsDerivation() || len(pending.ListUnverifiedIndexes(command)) > 0 {
 		return command
 	}
 	return &protocol.Commit{Transfer: command.Transfer, IsVerified: true}
@@ -200,13 +244,13 @@ func (t *Table) ReadSnapshot(snapshot *protocol.LedgerSnapshot, table *records.T
 	t.ResetPositions(snapshot.Applied)
 	for _, stored := range snapshot.Transfers {
 		restored, objectCount := &Transfer{PendingTransfer: stored}, len(stored.Objects)
-		if len(stored.Codes) != objectCount || restored.IsStore() && len(stored.Items) != objectCount {
+		if len(stored.Codes) != objectCount || restored.IsStore() && len(stored.Items) != objectCount || restored.IsDerivation() && len(stored.Stripes) != objectCount {
 			return fmt.Errorf("snapshot transfer %d has %d objects, %d codes and %d items", stored.ID, objectCount, len(stored.Codes), len(stored.Items))
 		}
 		if last := len(t.pending) - 1; protocol.Position(stored.ID) > snapshot.Applied || last >= 0 && stored.ID <= t.pending[last].ID {
 			return fmt.Errorf("snapshot transfer %d is out of order at position %d", stored.ID, snapshot.Applied)
 		}
-		t.pending = append(t.pending, restored)
+		t.addTransfer(restored)
 		if restored.IsStore() {
 			continue
 		}
@@ -216,6 +260,9 @@ func (t *Table) ReadSnapshot(snapshot *protocol.LedgerSnapshot, table *records.T
 				continue
 			}
 			target := table.FindObject(id)
+			if target == nil && restored.IsDerivation() && id.IsParity() {
+				continue
+			}
 			if target == nil || target.Handoff != 0 {
 				return fmt.Errorf("snapshot transfer %d names object %s, which has no record or another handoff", stored.ID, id)
 			}

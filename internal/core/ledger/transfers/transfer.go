@@ -7,10 +7,10 @@ import (
 	"custody/internal/protocol"
 )
 
-// Transfer is a pending handoff or store. The object at an index is pending while its code is CodeOK.
+// Transfer is a pending handoff, store or derivation. The object at an index is pending while its code is CodeOK.
 type Transfer struct {
 	protocol.PendingTransfer
-	handoffObjects []*records.Object // Parallel to Objects, for a handoff. An element is nil if a quarantined version moves.
+	handoffObjects []*records.Object // Parallel to Objects, unless this is a store. An element is nil for a quarantined version, or a parity row without a record.
 }
 
 // NewHandoff returns the transfer of a command at position. The caller attaches or refuses each object, and then opens it.
@@ -33,6 +33,22 @@ func NewStore(position protocol.Position, entry *protocol.LogEntry, command *pro
 	return created
 }
 
+// NewDerivation returns the transfer of a command at position. The caller adds its outputs, and then opens it.
+func NewDerivation(position protocol.Position, entry *protocol.LogEntry, encoder protocol.PeerID) *Transfer {
+	created := newTransfer(position, entry, encoder, protocol.Attempt{}, 0)
+	created.Sender = 0
+	return created
+}
+
+// AddOutput adds an object of a stripe to a new derivation. target is the record whose copy it will replace, or nil, and must have no pending transfer.
+func (t *Transfer) AddOutput(stripe protocol.StripeID, id protocol.ObjectID, target *records.Object) {
+	t.Objects, t.Codes, t.Stripes = append(t.Objects, id), append(t.Codes, protocol.CodeOK), append(t.Stripes, stripe)
+	t.handoffObjects = append(t.handoffObjects, nil)
+	if target != nil {
+		t.attachObject(len(t.Objects)-1, target)
+	}
+}
+
 func newTransfer(position protocol.Position, entry *protocol.LogEntry, receiver protocol.PeerID, attempt protocol.Attempt, objectCount int) *Transfer {
 	return &Transfer{PendingTransfer: protocol.PendingTransfer{
 		ID: protocol.TransferID(position), Sender: entry.Caller.ID, Receiver: receiver, Attempt: attempt,
@@ -42,6 +58,18 @@ func newTransfer(position protocol.Position, entry *protocol.LogEntry, receiver 
 
 // IsStore reports whether the sender is a client.
 func (t *Transfer) IsStore() bool { return len(t.Items) > 0 }
+
+// IsDerivation reports whether the transfer has no sender, because its receiver computes the objects.
+func (t *Transfer) IsDerivation() bool { return len(t.Stripes) > 0 }
+
+// HasPendingOutput reports whether the transfer is a derivation that may still commit an object.
+func (t *Transfer) HasPendingOutput(id protocol.ObjectID) bool {
+	if !t.IsDerivation() {
+		return false
+	}
+	index := slices.Index(t.Objects, id)
+	return index >= 0 && t.Codes[index] == protocol.CodeOK
+}
 
 // GetPrepared returns the reply to the command that has opened the transfer, and to its repetitions.
 func (t *Transfer) GetPrepared() *protocol.Prepared {
@@ -68,7 +96,7 @@ func (t *Transfer) HasPendingKey(index int, key protocol.RequestID) bool {
 	return t != nil && index < len(t.Items) && t.Items[index].Key == key && t.Codes[index] == protocol.CodeOK
 }
 
-// GetHandoffObject returns the record that the handoff moves at index.
+// GetHandoffObject returns the record whose copy the transfer replaces at index, or nil.
 func (t *Transfer) GetHandoffObject(index int) *records.Object { return t.handoffObjects[index] }
 
 func (t *Transfer) attachObject(index int, target *records.Object) {
@@ -103,21 +131,23 @@ func (t *Transfer) isRepeated(index int) bool {
 	return false
 }
 
-// getExpectedDigest returns the digest of a pending object, which cannot change while it is pending.
-func (t *Transfer) getExpectedDigest(index int) protocol.Digest {
+// acceptsDigest compares digest with that of a pending object, which cannot change while it is pending.
+func (t *Transfer) acceptsDigest(index int, digest protocol.Digest) bool {
 	switch {
 	case t.IsStore():
-		return t.Items[index].Digest
+		return digest == t.Items[index].Digest
 	case t.MovesQuarantinedCopy(index):
-		return t.KeptLabels[index].Digest
+		return digest == t.KeptLabels[index].Digest
+	case t.handoffObjects[index] == nil: // A new parity row brings its digest.
+		return true
 	default:
-		return t.handoffObjects[index].Label.Digest
+		return digest == t.handoffObjects[index].Label.Digest
 	}
 }
 
 // ListUnverifiedIndexes returns the pending objects whose digests command lacks or contradicts.
 func (t *Transfer) ListUnverifiedIndexes(command *protocol.Commit) (indexes []int) {
-	if command.IsVerified {
+	if command.IsVerified && !t.IsDerivation() {
 		return nil
 	}
 	verified := digestCursor{objects: command.Objects}
@@ -125,7 +155,7 @@ func (t *Transfer) ListUnverifiedIndexes(command *protocol.Commit) (indexes []in
 		if code != protocol.CodeOK {
 			continue
 		}
-		if digest, found := verified.findDigest(t.Objects[index]); !found || digest != t.getExpectedDigest(index) {
+		if digest, found := verified.findDigest(t.Objects[index]); !found || !t.acceptsDigest(index, digest) {
 			indexes = append(indexes, index)
 		}
 	}

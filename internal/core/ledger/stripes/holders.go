@@ -1,0 +1,80 @@
+package stripes
+
+import (
+	"maps"
+	"slices"
+
+	"custody/internal/protocol"
+)
+
+// MarkHolders applies command. It also drops the marks of the holders that no record names, which bounds their number.
+func (t *Table) MarkHolders(command *protocol.MarkHolders) {
+	previous := maps.Clone(t.missingHolders)
+	for holder, mark := range previous {
+		mark.Duration += command.Elapsed
+		t.missingHolders[holder] = mark
+	}
+	for _, holder := range slices.Concat(command.Missing, command.Lost) {
+		mark := t.missingHolders[holder]
+		mark.Holder, mark.IsLost = holder, mark.IsLost || slices.Contains(command.Lost, holder)
+		t.missingHolders[holder] = mark
+	}
+	isRecorded := t.records.CollectHolders()
+	maps.DeleteFunc(t.missingHolders, func(holder protocol.PeerID, _ protocol.MissingHolder) bool {
+		return !isRecorded[holder] || slices.Contains(command.Returned, holder)
+	})
+	if !maps.EqualFunc(previous, t.missingHolders, func(left, right protocol.MissingHolder) bool { return left.IsLost == right.IsLost }) {
+		t.updateAllHealth()
+	}
+}
+
+// UnmarkHolders is for the parties to a commit, which have shown that they work.
+func (t *Table) UnmarkHolders(holders ...protocol.PeerID) {
+	previousCount := len(t.missingHolders)
+	for _, holder := range holders {
+		delete(t.missingHolders, holder)
+	}
+	if len(t.missingHolders) < previousCount {
+		t.updateAllHealth()
+	}
+}
+
+// updateAllHealth reads every stripe, because an index by holder would have to follow each handoff.
+func (t *Table) updateAllHealth() {
+	t.revision++
+	for s := range t.IterateStripes(0) {
+		t.updateHealth(s)
+	}
+}
+
+// FindMissingHolder returns the mark of a holder, if it has one.
+func (t *Table) FindMissingHolder(holder protocol.PeerID) (mark protocol.MissingHolder, isMarked bool) {
+	mark, isMarked = t.missingHolders[holder]
+	return mark, isMarked
+}
+
+// ListMissingHolders returns the marks in ID order.
+func (t *Table) ListMissingHolders() []protocol.MissingHolder { return listByHolder(t.missingHolders) }
+
+// ListFormerHolders returns, in ID order, the peers that may still have a copy of a rebuilt document.
+func (t *Table) ListFormerHolders() []protocol.FormerHolder { return listByHolder(t.formerHolders) }
+
+func listByHolder[Value any](byHolder map[protocol.PeerID]Value) (values []Value) {
+	for _, holder := range slices.Sorted(maps.Keys(byHolder)) {
+		values = append(values, byHolder[holder])
+	}
+	return values
+}
+
+// countRebuild notes that a document of holder gets a copy elsewhere. The list of unconfirmed wipes is too short for all of a holder's documents.
+func (t *Table) countRebuild(holder protocol.PeerID) {
+	t.rebuiltCount++
+	t.formerHolders[holder] = protocol.FormerHolder{Holder: holder, RebuiltCount: t.formerHolders[holder].RebuiltCount + 1, LastRebuild: t.ledger.GetApplied()}
+}
+
+// ClearFormerHolder applies command.
+func (t *Table) ClearFormerHolder(command *protocol.ClearFormerHolder) {
+	if t.formerHolders[command.Holder].LastRebuild == command.LastRebuild {
+		delete(t.formerHolders, command.Holder)
+	}
+}

@@ -1,0 +1,111 @@
+package stripes
+
+import (
+	"slices"
+
+	"custody/internal/core/ledger/records"
+	"custody/internal/core/ledger/transfers"
+	"custody/internal/protocol"
+)
+
+// This file has the only queries that reveal keys.
+
+// buildLayout includes the key of each member that revealsKey accepts. It omits the unrecovered records, which nobody may read or decode.
+func (t *Table) buildLayout(s *Stripe, revealsKey func(*records.Object) bool) protocol.StripeLayout {
+	layout := protocol.StripeLayout{ID: s.ID, Length: s.Length, ColumnSlots: s.ColumnSlots}
+	for shard := range t.IterateShards(s) {
+		if shard.Damage == protocol.CodeUnrecovered {
+			continue
+		}
+		location := protocol.ShardLocation{Label: shard.Label, Holder: t.records.GetHolder(shard), IsUnavailable: t.GetAvailability(shard) != Available}
+		if id := shard.Label.Object; !id.IsParity() && revealsKey(shard) {
+			location.Key = s.getColumn(id.GetSlot()).key
+		}
+		layout.Shards = append(layout.Shards, location)
+	}
+	return layout
+}
+
+// ListLayouts returns the encoded stripes of a recorded document, the newest first, with only that document's keys.
+func (t *Table) ListLayouts(id protocol.ObjectID) (layouts []protocol.StripeLayout) {
+	document := t.records.FindObject(id)
+	for s := range t.IterateStripesOf(document) {
+		if s.IsEncoded {
+			layouts = append(layouts, t.buildLayout(s, func(member *records.Object) bool { return member == document }))
+		}
+	}
+	return layouts
+}
+
+func (t *Table) findDerivation(encoder protocol.PeerID, id protocol.TransferID) (*transfers.Transfer, *protocol.Error) {
+	pending := t.ledger.Transfers.FindTransfer(id)
+	if pending == nil {
+		return nil, protocol.NewError(protocol.CodeSuperseded, "transfer %d is not pending", id)
+	}
+	if !pending.IsDerivation() || pending.Receiver != encoder {
+		return nil, protocol.NewError(protocol.CodeDenied, "peer %s is not the encoder of transfer %d", encoder, id)
+	}
+	return pending, nil
+}
+
+// ListJobs returns the work that remains of a pending derivation of encoder, with all keys of its stripes.
+func (t *Table) ListJobs(encoder protocol.PeerID, id protocol.TransferID) (jobs []protocol.DerivationJob, err *protocol.Error) {
+	pending, err := t.findDerivation(encoder, id)
+	if err != nil {
+		return nil, err
+	}
+	for index, stripe := range pending.Stripes {
+		if pending.Codes[index] != protocol.CodeOK {
+			continue
+		}
+		s := t.FindStripe(stripe)
+		if len(jobs) == 0 || jobs[len(jobs)-1].Stripe.ID != stripe {
+			layout := t.buildLayout(s, func(*records.Object) bool { return true })
+			layout.Fillers = slices.DeleteFunc(t.listColumns(s), func(planned protocol.ColumnPlan) bool { return planned.Version != 0 })
+			jobs = append(jobs, protocol.DerivationJob{Stripe: layout})
+		}
+		job := &jobs[len(jobs)-1]
+		job.Outputs = append(job.Outputs, getOutputLabel(pending, index, s))
+	}
+	return jobs, nil
+}
+
+// GrantColumns answers the query of holder. A peer as the requester gets only the stripes of its own pending derivation.
+func (t *Table) GrantColumns(holder protocol.PeerID, query *protocol.ConfirmColumns) (*protocol.ColumnGrants, *protocol.Error) {
+	isEncoder := query.Requester.Role == protocol.RolePeer
+	if isEncoder {
+		if _, err := t.findDerivation(query.Requester.ID, query.Transfer); err != nil {
+			return nil, err
+		}
+	}
+	reply := &protocol.ColumnGrants{Grants: make([]protocol.ColumnGrant, len(query.Columns))}
+	for index, ref := range query.Columns {
+		switch s := t.FindStripe(ref.Stripe); {
+		case s == nil:
+			reply.Grants[index].Code = protocol.CodeNotFound
+		case isEncoder && s.lastDerivation != query.Transfer:
+			reply.Grants[index].Code = protocol.CodeDenied
+		default:
+			reply.Grants[index] = t.grantColumn(holder, s, ref.Object)
+		}
+	}
+	return reply, nil
+}
+
+func (t *Table) grantColumn(holder protocol.PeerID, s *Stripe, id protocol.ObjectID) protocol.ColumnGrant {
+	shard := t.GetMember(s, id.GetSlot())
+	if id.IsParity() {
+		shard = t.GetRow(s, id.GetSlot())
+	}
+	switch {
+	case shard == nil || shard.Label.Object != id:
+		return protocol.ColumnGrant{Code: protocol.CodeNotFound}
+	case shard.Damage != protocol.CodeOK:
+		return protocol.ColumnGrant{Code: shard.Damage}
+	}
+	grant := protocol.ColumnGrant{Holder: t.records.GetHolder(shard), Copy: shard.Label.GetRef(), StripeLength: s.Length}
+	if !id.IsParity() && grant.Holder == holder {
+		grant.Key = s.getColumn(id.GetSlot()).key
+	}
+	return grant
+}

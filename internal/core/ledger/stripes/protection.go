@@ -1,0 +1,179 @@
+package stripes
+
+import (
+	"custody/internal/core/ledger/records"
+	"custody/internal/protocol"
+)
+
+const (
+	// MinSpareCount is what a write must leave of a stripe, because two of its holders may have died unnoticed.
+	MinSpareCount = 2
+	// soundSpareCount is the lowest SpareCount of a stripe that lazy repair leaves alone.
+	soundSpareCount = protocol.SpareShardCount - 2
+)
+
+// hasSuccessor reports whether a member of s is also in a newer established stripe that has at least minSpareCount.
+func (t *Table) hasSuccessor(s *Stripe, member *records.Object, minSpareCount int8) bool {
+	for newer := range t.IterateStripesOf(member) {
+		if newer == s {
+			break
+		}
+		if newer.IsEstablished && newer.SpareCount >= minSpareCount {
+			return true
+		}
+	}
+	return false
+}
+
+// IsRemovable reports whether RemoveParity may end a stripe: it has never protected a member, or each
+// live member is in a newer established stripe that is sound, or at least no weaker.
+func (t *Table) IsRemovable(s *Stripe) bool {
+	for slot := range s.Members.IterateSlots() {
+		if s.IsEstablished && !t.hasSuccessor(s, t.GetMember(s, slot), min(s.SpareCount, soundSpareCount)) {
+			return false
+		}
+	}
+	return true
+}
+
+// IsSurplusRow reports whether RemoveParity may end the parity object of slot, because an available member fills that slot and stays.
+func (t *Table) IsSurplusRow(s *Stripe, slot protocol.Slot) bool {
+	staying := t.getStayingMembers(s)
+	return (staying & s.Rows).HasSlot(slot) && (!s.AvailableRows.HasSlot(slot) || s.countSpares(staying) > MinSpareCount)
+}
+
+// RemoveParity applies command.
+func (t *Table) RemoveParity(command *protocol.RemoveParity) {
+	for _, id := range command.Stripes {
+		if s := t.FindStripe(id); s != nil && (command.IsParityOff || t.IsRemovable(s)) {
+			t.removeStripe(s)
+		}
+	}
+	for _, id := range command.Objects {
+		if row := t.records.FindObject(id); row != nil && id.IsParity() && t.IsSurplusRow(t.FindStripe(id.GetStripe()), id.GetSlot()) {
+			t.removeRow(row)
+		}
+	}
+}
+
+// ReleaseParity applies a command of holder. While a member is unavailable, its stripe keeps one shard more than decoding needs.
+func (t *Table) ReleaseParity(holder protocol.PeerID, command *protocol.ReleaseParity) {
+	for _, ref := range command.Copies {
+		row := t.records.FindObject(ref.Object)
+		if row == nil || !ref.Object.IsParity() || row.Label.Transfer != ref.Transfer || t.records.GetHolder(row) != holder {
+			continue
+		}
+		s := t.FindStripe(ref.Object.GetStripe())
+		remainingCount := s.AvailableMembers.CountSlots() + (s.AvailableRows &^ (1 << ref.Object.GetSlot())).CountSlots()
+		if s.Members == s.AvailableMembers || remainingCount > s.ColumnSlots.CountSlots() {
+			t.removeRow(row)
+		}
+	}
+}
+
+// getStayingMembers returns the available members without a pending overwrite, whose commit nothing refuses.
+func (t *Table) getStayingMembers(s *Stripe) (staying protocol.SlotSet) {
+	for slot := range s.AvailableMembers.IterateSlots() {
+		if !t.ledger.Transfers.HasPendingStore(t.GetMember(s, slot).Label.Object) {
+			staying.AddSlot(slot)
+		}
+	}
+	return staying
+}
+
+// countSpares returns the SpareCount that the stripe has if only staying remain of its available members.
+func (s *Stripe) countSpares(staying protocol.SlotSet) int {
+	return int(s.SpareCount) - (s.AvailableMembers &^ staying).CountSlots()
+}
+
+// CheckWrites refuses a request that deletes or overwrites objects, if that would endanger the other members of their stripes.
+func (t *Table) CheckWrites(objects ...protocol.ObjectID) *protocol.Error {
+	if t.byID.Len() == 0 {
+		return nil
+	}
+	written := map[*Stripe]protocol.SlotSet{}
+	for _, id := range objects {
+		if document := t.records.FindObject(id); document != nil {
+			for s := range t.IterateStripesOf(document) {
+				written[s] |= 1 << id.GetSlot()
+			}
+		}
+	}
+	blockedCount := 0
+	for s, slots := range written {
+		if t.isEndangered(s, slots) {
+			if t.blockedSlots == nil {
+				t.blockedSlots = map[protocol.StripeID]protocol.SlotSet{}
+			}
+			t.blockedSlots[s.ID] |= slots
+			blockedCount++
+		}
+	}
+	if blockedCount == 0 {
+		return nil
+	}
+	return protocol.NewError(protocol.CodeOverloaded,
+		"the write would leave other documents with fewer than %d spare shards, so it waits for the repair of their parity: if that lasts, see 'custody status'", MinSpareCount)
+}
+
+// isEndangered reports whether the end of the members in written would leave too few spares to a member that relies on the stripe.
+func (t *Table) isEndangered(s *Stripe, written protocol.SlotSet) bool {
+	staying := t.getStayingMembers(s)
+	if !s.IsEstablished || s.IsLost() || staying&written == 0 || s.countSpares(staying&^written) >= MinSpareCount {
+		return false
+	}
+	for slot := range (s.Members &^ written).IterateSlots() {
+		if !t.hasSuccessor(s, t.GetMember(s, slot), MinSpareCount) {
+			return true
+		}
+	}
+	return false
+}
+
+// TakeBlockedSlots returns the members, by stripe, whose writes CheckWrites has refused on this replica since the last call.
+func (t *Table) TakeBlockedSlots() map[protocol.StripeID]protocol.SlotSet {
+	blocked := t.blockedSlots
+	t.blockedSlots = nil
+	return blocked
+}
+
+// IsProtected reports whether a document is in an established stripe.
+func (t *Table) IsProtected(document *records.Object) bool {
+	for s := range t.IterateStripesOf(document) {
+		if s.IsEstablished {
+			return true
+		}
+	}
+	return false
+}
+
+// IsDecodable reports whether a stripe of a document has enough available shards beside that document.
+func (t *Table) IsDecodable(document *records.Object) bool {
+	for s := range t.IterateStripesOf(document) {
+		if s.hasEnoughShards(s.AvailableMembers&^(1<<document.Label.Object.GetSlot()), s.AvailableRows) {
+			return true
+		}
+	}
+	return false
+}
+
+// DescribeProtection sets IsProtected and IsDecodable in the record of source. No client may decode a record that it may not read.
+func (t *Table) DescribeProtection(source *records.Object, record *protocol.Record) {
+	if !source.Label.Object.IsParity() {
+		record.IsProtected, record.IsDecodable = t.IsProtected(source), record.Damage != protocol.CodeUnrecovered && t.IsDecodable(source)
+	}
+}
+
+// GetProtection returns the state of one version of a document.
+func (t *Table) GetProtection(ref protocol.CopyRef) protocol.ProtectionState {
+	switch document := t.records.FindObject(ref.Object); {
+	case document == nil || document.Label.Version != ref.Version:
+		return protocol.ProtectionReplaced
+	case t.IsProtected(document):
+		return protocol.ProtectionComplete
+	case t.GetAvailability(document) != Available:
+		return protocol.ProtectionStranded
+	default:
+		return protocol.ProtectionPending
+	}
+}

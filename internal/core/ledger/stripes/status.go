@@ -1,0 +1,146 @@
+package stripes
+
+import (
+	"math"
+	"slices"
+
+	"custody/internal/core/ledger/records"
+	"custody/internal/protocol"
+)
+
+// census has the counts of the documents that are in a stripe. The other documents are neither protected nor decodable.
+type census struct {
+	protectedCount     int64
+	rescuedCount       int64 // Of the unavailable documents that are decodable.
+	toleratedLossCount int
+	// decodableCounts has, by holder, the documents that would decode without any shard on that holder.
+	decodableCounts map[protocol.PeerID]int64
+}
+
+// CompleteStatus adds what the stripes show to a summary of the records. With includesHolders, status.Holders must list each recorded holder.
+// It reads every stripe, because each handoff changes which shards share a holder.
+func (t *Table) CompleteStatus(status *protocol.GroupStatus, includesHolders bool) {
+	counted, parity := t.takeCensus(), &status.Parity
+	parity.StripeCount, parity.RebuiltCount, parity.DerivedByteCount = int64(t.byID.Len()), t.rebuiltCount, t.derivedByteCount
+	parity.UnprotectedCount = status.ObjectCount - counted.protectedCount
+	parity.UndecodableCount = t.records.CountUnavailableDocuments(t.missingHolders) - counted.rescuedCount
+	if counted.protectedCount > 0 {
+		parity.ToleratedLossCount = counted.toleratedLossCount
+	}
+	if !includesHolders {
+		return
+	}
+	indexes := map[protocol.PeerID]int{}
+	for index := range status.Holders {
+		load := &status.Holders[index]
+		indexes[load.Holder], load.UndecodableCount = index, load.ObjectCount-counted.decodableCounts[load.Holder]
+	}
+	for _, former := range t.ListFormerHolders() {
+		index, isListed := indexes[former.Holder]
+		if !isListed {
+			index, status.Holders = len(status.Holders), append(status.Holders, protocol.HolderLoad{Holder: former.Holder})
+		}
+		status.Holders[index].RebuiltCount = former.RebuiltCount
+	}
+}
+
+// takeCensus counts each document at its newest stripe. Of several stripes, the best one counts, although a loss would have to defeat them all.
+func (t *Table) takeCensus() census {
+	counted := census{toleratedLossCount: math.MaxInt, decodableCounts: map[protocol.PeerID]int64{}}
+	for s := range t.IterateStripes(0) {
+		newest := t.measureSpread(s)
+		for slot := range s.Members.IterateSlots() {
+			if member := t.GetMember(s, slot); member.Stripe == s.index {
+				t.countMember(&counted, member, &newest)
+			}
+		}
+	}
+	return counted
+}
+
+func (t *Table) countMember(counted *census, member *records.Object, newest *spread) {
+	holder, isAvailable := t.records.GetHolder(member), t.GetAvailability(member) == Available
+	mayDecode := member.Damage != protocol.CodeUnrecovered
+	isProtected, survivesHolder, toleratedCount := false, false, 0
+	for s := range t.IterateStripesOf(member) {
+		shards := *newest
+		if s.index != member.Stripe {
+			shards = t.measureSpread(s)
+		}
+		survivesHolder = survivesHolder || mayDecode && shards.surplusCount >= shards.countShardsOn(holder)
+		if s.IsEstablished {
+			isProtected, toleratedCount = true, max(toleratedCount, shards.countToleratedLosses(holder, isAvailable))
+		}
+	}
+	isRescued := !isAvailable && mayDecode && t.IsDecodable(member)
+	if isRescued {
+		counted.rescuedCount++
+	}
+	if survivesHolder {
+		counted.decodableCounts[holder]++
+	}
+	if isProtected {
+		counted.protectedCount++
+		counted.toleratedLossCount = min(counted.toleratedLossCount, toleratedCount)
+	}
+}
+
+// spread tells how the available shards of a stripe share their holders.
+type spread struct {
+	surplusCount int // The available shards beyond the columns. It may be negative.
+	holderCount  int
+	shares       [protocol.MaxColumnCount + protocol.SlotCount]holderShare // The largest first.
+}
+
+type holderShare struct {
+	holder     protocol.PeerID
+	shardCount int
+}
+
+func (t *Table) measureSpread(s *Stripe) (measured spread) {
+	measured.surplusCount = s.AvailableMembers.CountSlots() + s.AvailableRows.CountSlots() - s.ColumnSlots.CountSlots()
+	for slot := range s.AvailableMembers.IterateSlots() {
+		measured.addShard(t.records.GetHolder(t.GetMember(s, slot)))
+	}
+	for slot := range s.AvailableRows.IterateSlots() {
+		measured.addShard(t.records.GetHolder(t.GetRow(s, slot)))
+	}
+	slices.SortFunc(measured.shares[:measured.holderCount], func(left, right holderShare) int { return right.shardCount - left.shardCount })
+	return measured
+}
+
+func (s *spread) findShare(holder protocol.PeerID) int {
+	return slices.IndexFunc(s.shares[:s.holderCount], func(share holderShare) bool { return share.holder == holder })
+}
+
+func (s *spread) addShard(holder protocol.PeerID) {
+	index := s.findShare(holder)
+	if index < 0 {
+		index, s.shares[s.holderCount].holder = s.holderCount, holder
+		s.holderCount++
+	}
+	s.shares[index].shardCount++
+}
+
+func (s *spread) countShardsOn(holder protocol.PeerID) int {
+	if index := s.findShare(holder); index >= 0 {
+		return s.shares[index].shardCount
+	}
+	return 0
+}
+
+// countToleratedLosses returns the largest number of holders whose loss leaves a member on holder readable.
+// The worst case takes that holder, if the member's own copy is available, and then the holders with the most shards.
+func (s *spread) countToleratedLosses(holder protocol.PeerID, isAvailable bool) int {
+	surplusCount, lossCount := s.surplusCount, 0
+	if isAvailable {
+		surplusCount, lossCount = surplusCount-s.countShardsOn(holder), 1
+	}
+	for _, share := range s.shares[:s.holderCount] {
+		if surplusCount >= 0 && (!isAvailable || share.holder != holder) {
+			surplusCount -= share.shardCount
+			lossCount++
+		}
+	}
+	return max(0, lossCount-1)
+}
