@@ -97,6 +97,16 @@ var accessRules = map[string]accessRule{
 	"ReadRequest":      {roles: readerRoles, path: dataPath},
 	"ReadBatchRequest": {roles: readerRoles, path: dataPath},
 
+	"StartDerivation": {roles: peerRole, path: controlPath},
+	"GetDerivation":   {roles: peerRole, path: groupPath},
+	"ConfirmColumns":  {roles: peerRole, path: groupPath},
+	"ColumnRequest":   {roles: allRoles, path: dataPath},
+	"ReportSources":   {roles: allRoles, path: groupPath},
+	"GetStripes":      {roles: readerRoles, path: groupPath},
+	"AwaitProtection": {roles: storeRoles, path: groupPath},
+
+	"PrepareDerivation": {}, "RemoveParity": {}, "MarkHolders": {}, "Derivation": {}, "ColumnHeader": {}, "ColumnGrants": {}, "ObjectStripes": {}, "Protection": {},
+
 	"PrepareStore": {roles: storeRoles, path: groupPath},
 	"Delete":       {roles: writerRoles, path: groupPath},
 
@@ -145,6 +155,12 @@ func TestEachRoleCanSendOnlyItsOwnRequests(t *testing.T) {
 		for _, caller := range callers {
 			if header, isHeader := message.(*protocol.StreamHeader); isHeader && caller.Role != peerRole {
 				header.Purpose = protocol.PurposeStore
+			}
+			if request, isColumnRequest := message.(*protocol.ColumnRequest); isColumnRequest {
+				request.Transfer = 0
+				if caller.Role == peerRole { // A peer asks only for a derivation.
+					request.Transfer = 1
+				}
 			}
 			for _, path := range listPaths(message) {
 				switch target := c.witnesses[0]; {
