@@ -84,12 +84,16 @@ func addArchiveFlags(command *cobra.Command, spec *admin.ArchiveSpec, defaultEpo
 	flags := command.Flags()
 	flags.DurationVar(&spec.Epoch, "epoch", defaultEpoch, "time after which an object changes holder")
 	flags.IntVar(&spec.GroupCount, "groups", defaultGroupCount, "number of witness groups, which is permanent")
-	flags.IntVar(&spec.WitnessCount, "witnesses", admin.DefaultWitnessCount, "witnesses in each group: 3, 5 or 7")
+	flags.IntVar(&spec.WitnessCount, "witnesses", 0, "fixed number of witnesses in each group: 3, 5 or 7 (default 5, and 7 from 40 dialable peers on)")
 	addParityFlag(flags, &spec.Parity)
 	command.PreRunE = func(*cobra.Command, []string) error {
 		// admin.ArchiveSpec would take a zero for its default.
-		if spec.Epoch == 0 || spec.GroupCount == 0 || spec.WitnessCount == 0 {
-			return newUsageError("--epoch is %s, --groups is %d and --witnesses is %d, expected none to be zero", spec.Epoch, spec.GroupCount, spec.WitnessCount)
+		if spec.Epoch == 0 || spec.GroupCount == 0 || spec.WitnessCount == 0 && flags.Changed("witnesses") {
+			witnessCount := spec.WitnessCount
+			if !flags.Changed("witnesses") {
+				witnessCount = admin.DefaultWitnessCount
+			}
+			return newUsageError("--epoch is %s, --groups is %d and --witnesses is %d, expected none to be zero", spec.Epoch, spec.GroupCount, witnessCount)
 		}
 		return nil
 	}

@@ -21,16 +21,19 @@ every group has it. This cannot be undone: an earlier release then refuses to st
 
 The command does not wait for late volunteers. Their peers serve and hand on what they hold, lose their witness
 replicas, and get nothing new until they are upgraded. It refuses if the upgraded peers are too few to take over.
-Repeating it is safe.`,
+Repeating it is safe.
+
+From then on, groups of five witnesses grow to seven while the archive has 40 dialable peers.`,
 		Args: cobra.NoArgs,
 	}
 	isDryRun := finalizeCommand.Flags().Bool("dry-run", false, "list the peers that are not upgraded, check that the others suffice, and change nothing")
+	keepsWitnessCount := finalizeCommand.Flags().Bool("keep-witness-count", false, "keep five witnesses in each group, however many peers there are")
 	app.setAdminAction(finalizeCommand, defaultEvacuationTimeout, func(ctx context.Context, archive *admin.Admin, _ []string) error {
 		upgrade, err := archive.PlanUpgrade(ctx)
 		if err != nil {
 			return err
 		}
-		upgrade.IsDryRun = *isDryRun
+		upgrade.IsDryRun, upgrade.KeepsWitnessCount = *isDryRun, *keepsWitnessCount
 		return app.finalizeUpgrade(ctx, archive, upgrade)
 	})
 	command := &cobra.Command{Use: "upgrade", Short: "Finish the upgrade of the archive to this release"}

@@ -237,7 +237,7 @@ func (m *duplicateMonitor) resolveConflict(local, other *protocol.Instance) {
 	p, cause := m.peer, newDuplicateError(m.peer.GetID(), other.Address)
 	p.logger.Error("handing off before stopping", "error", cause)
 	p.tasks.Go(func() {
-		p.drainCopies()
+		p.handOffWork()
 		p.stop(fmt.Errorf("%w; keep this data directory while 'custody inspect' lists a copy in it", cause))
 	})
 }

@@ -41,7 +41,7 @@ const (
 type Config struct {
 	Directory   *datadir.Directory
 	Settings    datadir.Config
-	StopTimeout time.Duration // How long Run hands off copies after its context ends.
+	StopTimeout time.Duration // How long Run hands off copies and seats after its context ends.
 	Logger      *slog.Logger
 	// AbortStop, if not nil, ends those handoffs when it is closed.
 	AbortStop <-chan struct{}
@@ -185,6 +185,7 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 		processors := newProcessorTuner(p.host.Reactor.Clock)
 		p.host.OnEvent = processors.recordEvent
 		p.scheduleMaintenance(&heapTuner{}, processors)
+		p.scheduleUptimeSave()
 		p.monitorReachability(bound)
 	})
 	return err
@@ -200,7 +201,7 @@ func (p *Peer) createNode(self protocol.PeerRecord, contents *diskContents) (*no
 		Reactor: p.host.Reactor, Table: p.table, Self: self,
 		WitnessLog: p.startWitnessLog(), WitnessRecords: contents.witnessRecords, VolatileWatermarks: p.disk.watermarks,
 		Store: copyStore{p}, Batches: contents.batches, RecoveryDisk: recoveryDisk{p}, Generations: generations,
-		Streamer: streamer{p}, MaxUploadRate: int64(p.config.Settings.MaxUpload), UplinkEstimate: p.savedEstimate,
+		Streamer: streamer{p}, MaxUploadRate: int64(p.config.Settings.MaxUpload), UplinkEstimate: p.savedEstimate, Uptime: p.disk.ReadUptime(),
 	}
 	created, err := node.New(config)
 	if err != nil {
@@ -250,11 +251,11 @@ func (p *Peer) GetRecord() (record protocol.PeerRecord) {
 }
 
 // Run serves until ctx ends, the peer has left the archive, or its disk fails, and then releases everything.
-// After ctx ends it transfers leaderships and hands off copies for at most StopTimeout.
+// After ctx ends it hands off leaderships, seats and copies for at most StopTimeout.
 func (p *Peer) Run(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
-		p.drainCopies()
+		p.handOffWork()
 	case <-p.lifetime.Done():
 	}
 	failure := context.Cause(p.lifetime)
@@ -277,6 +278,7 @@ func (p *Peer) close() (err error) {
 	p.tasks.Wait()
 	if p.node != nil {
 		p.tableSaver.saveFinalTable()
+		p.saveUptime(p.node.GetUptime())
 	}
 	if p.disk != nil {
 		err = errors.Join(err, p.disk.close())

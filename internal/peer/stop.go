@@ -22,12 +22,13 @@ type StopProgress struct {
 	IsFinal   bool // These copies stay on the disk.
 }
 
-// drainCopies hands off copies for as long as that makes progress, and for at most StopTimeout.
-func (p *Peer) drainCopies() {
+// handOffWork hands off copies and seats for as long as that makes progress, and for at most StopTimeout.
+func (p *Peer) handOffWork() {
 	ctx, cancel := context.WithTimeout(p.lifetime, p.config.StopTimeout)
 	defer cancel()
 	p.host.Run(p.node.BeginStop)
 	var previousWork uint64
+	var replicaCount, previousReplicaCount int
 	for progressAt, isFinal := time.Now(), false; !isFinal; {
 		select {
 		case <-time.After(stopPollInterval):
@@ -37,18 +38,20 @@ func (p *Peer) drainCopies() {
 			isFinal = true
 		}
 		var status holder.Status
-		var isComplete, isRevoked bool
+		var isComplete, isRevoked, isGeneralShutdown bool
 		p.host.Run(func() {
 			status, isComplete, isRevoked = p.node.Holder.GetStatus(), p.node.IsStopComplete(), p.node.IsRevoked()
+			replicaCount, isGeneralShutdown = p.node.Witness.GetStatus().ReplicaCount, p.node.IsGeneralShutdown()
 		})
-		if work := p.streamedByteCount.Load() + status.WipedCount; work != previousWork {
-			previousWork, progressAt = work, time.Now()
+		if work := p.streamedByteCount.Load() + status.WipedCount; work != previousWork || replicaCount != previousReplicaCount {
+			previousWork, previousReplicaCount, progressAt = work, replicaCount, time.Now()
 		}
 		idleDuration := time.Since(progressAt)
 		// A search without a receiver or a majority proves nothing about the next one.
-		canProgress := status.CopyCount > len(status.Damaged) && (!isRevoked || p.outgoingStreamCount.Load() > 0 || idleDuration < stopRetryPeriod)
-		if isFinal = isFinal || isComplete && !canProgress || idleDuration >= stopStallTimeout; isFinal {
-			p.logger.Info("stopping", "remaining_copy_count", status.CopyCount)
+		canProgress := status.CopyCount > len(status.Damaged) && !isGeneralShutdown && (!isRevoked || p.outgoingStreamCount.Load() > 0 || idleDuration < stopRetryPeriod)
+		isFinal = isFinal || isComplete && !canProgress || idleDuration >= stopStallTimeout
+		if isFinal {
+			p.logger.Info("stopping", "remaining_copy_count", status.CopyCount, "remaining_replica_count", replicaCount)
 		}
 		if p.config.OnStopProgress != nil {
 			p.config.OnStopProgress(StopProgress{status.CopyCount, status.ByteCount, isFinal})

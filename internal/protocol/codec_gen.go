@@ -11043,8 +11043,8 @@ func (z OfferRelayLeg) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
@@ -11074,6 +11074,7 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsParityOff)
 	o = msgp.AppendDuration(o, z.ParityEpoch)
 	o = msgp.AppendDuration(o, z.RebuildDelay)
+	o = msgp.AppendBool(o, z.AllowsGroupGrowth)
 	return
 }
 
@@ -11317,6 +11318,14 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AllowsGroupGrowth, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AllowsGroupGrowth")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11331,7 +11340,7 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Order) Msgsize() (s int) {
-	s = 3 + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.Domain) + msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.PackedPeers) + msgp.BytesPrefixSize + len(z.UpheldOrders) + msgp.BytesPrefixSize + len(z.SealedCredentials) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ClearedAlerts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.DomainPeers) * (msgp.Uint64Size)) + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize
+	s = 3 + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.Domain) + msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.PackedPeers) + msgp.BytesPrefixSize + len(z.UpheldOrders) + msgp.BytesPrefixSize + len(z.SealedCredentials) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ClearedAlerts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.DomainPeers) * (msgp.Uint64Size)) + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize
 	return
 }
 

@@ -99,6 +99,8 @@ type Order struct {
 	IsParityOff   bool
 	ParityEpoch   time.Duration // Zero selects the default.
 	RebuildDelay  time.Duration // Zero selects the default.
+	// AllowsGroupGrowth, in OrderFormat, gives each group seven voters while the archive has enough dialable peers.
+	AllowsGroupGrowth bool
 }
 
 // SignedOrder is an encoded Order with its Ed25519 signature by Order.Signer.

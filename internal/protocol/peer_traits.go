@@ -17,11 +17,15 @@ type peerTraits struct {
 	release       string        // It has no space, and is empty for a bootstrap peer that has never run.
 	format        FormatVersion // The newest that the peer supports.
 	hasSlowUplink bool
+	hasLongUptime bool
+	isStopping    bool
 }
 
 const (
 	formatTrait     = "format"
 	slowUplinkTrait = "slow_uplink"
+	longUptimeTrait = "long_uptime"
+	stoppingTrait   = "stopping"
 )
 
 // encodeText returns a PeerRecord.SoftwareVersion.
@@ -29,6 +33,12 @@ func (t peerTraits) encodeText() string {
 	text := fmt.Sprintf("%s %s=%d", t.release, formatTrait, t.format)
 	if t.hasSlowUplink {
 		text += " " + slowUplinkTrait
+	}
+	if t.hasLongUptime {
+		text += " " + longUptimeTrait
+	}
+	if t.isStopping {
+		text += " " + stoppingTrait
 	}
 	return text
 }
@@ -44,6 +54,10 @@ func (r *PeerRecord) getTraits() peerTraits {
 			traits.format = FormatVersion(version)
 		case slowUplinkTrait:
 			traits.hasSlowUplink = true
+		case longUptimeTrait:
+			traits.hasLongUptime = true
+		case stoppingTrait:
+			traits.isStopping = true
 		}
 	}
 	return traits
@@ -66,7 +80,27 @@ func (r *PeerRecord) HasSlowUplink() bool { return r.getTraits().hasSlowUplink }
 
 // SetSlowUplink sets the result of HasSlowUplink.
 func (r *PeerRecord) SetSlowUplink(isSlow bool) {
+	r.updateTraits(func(traits *peerTraits) { traits.hasSlowUplink = isSlow })
+}
+
+// HasLongUptime reports whether the peer has measured that it is usually present.
+func (r *PeerRecord) HasLongUptime() bool { return r.getTraits().hasLongUptime }
+
+// SetLongUptime sets the result of HasLongUptime.
+func (r *PeerRecord) SetLongUptime(isLong bool) {
+	r.updateTraits(func(traits *peerTraits) { traits.hasLongUptime = isLong })
+}
+
+// IsStopping reports whether the peer's process has begun a planned stop. The record of its next start ends that.
+func (r *PeerRecord) IsStopping() bool { return r.getTraits().isStopping }
+
+// MarkStopping makes IsStopping true.
+func (r *PeerRecord) MarkStopping() {
+	r.updateTraits(func(traits *peerTraits) { traits.isStopping = true })
+}
+
+func (r *PeerRecord) updateTraits(update func(*peerTraits)) {
 	traits := r.getTraits()
-	traits.hasSlowUplink = isSlow
+	update(&traits)
 	r.SoftwareVersion = traits.encodeText()
 }

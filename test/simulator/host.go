@@ -6,6 +6,7 @@ import (
 
 	"custody/internal/core/bandwidth"
 	"custody/internal/core/directory"
+	"custody/internal/core/membership"
 	"custody/internal/core/multiraft"
 	"custody/internal/core/node"
 	"custody/internal/protocol"
@@ -55,6 +56,7 @@ type host struct {
 	node    *node.Node
 
 	uplinkEstimate bandwidth.Estimate
+	uptime         membership.Uptime
 	maxUploadRate  int64 // Takes effect when the peer starts.
 }
 
@@ -123,7 +125,7 @@ func (h *host) startPeer() {
 			Reactor: h.process.Reactor, Table: h.table, Self: h.record,
 			WitnessLog: h.disk, WitnessRecords: h.disk.records, VolatileWatermarks: h.watermarks,
 			Store: h.disk, Batches: h.disk.listBatches(), Streamer: h,
-			MaxUploadRate: h.maxUploadRate, UplinkEstimate: h.uplinkEstimate,
+			MaxUploadRate: h.maxUploadRate, UplinkEstimate: h.uplinkEstimate, Uptime: h.uptime,
 			RecoveryDisk: h, Generations: h.generations,
 		})
 		c.assertNoError(err)
@@ -140,7 +142,7 @@ func (h *host) crashPeer(closesConnections bool) {
 	}
 	h.cluster.recordEvent("crash", "peer", h)
 	h.checkRetirements()
-	h.uplinkEstimate = h.node.Holder.GetUplinkEstimate()
+	h.uplinkEstimate, h.uptime = h.node.Holder.GetUplinkEstimate(), h.node.GetUptime()
 	// The directory is saved lazily, so the file may be from an earlier run.
 	if h.cluster.DrawChance(0.7) {
 		h.tableFile = h.table.Encode()
@@ -179,9 +181,12 @@ func (h *host) destroyHost() {
 }
 
 // stopPeer stops the peer as SIGTERM does, and then runs done, unless the peer crashes first.
-func (h *host) stopPeer(done func()) {
+func (h *host) stopPeer(done func()) { h.stopPeerWithin(stopTimeout, done) }
+
+// stopPeerWithin is stopPeer with the given --stop-timeout.
+func (h *host) stopPeerWithin(timeout time.Duration, done func()) {
 	const pollInterval = 100 * time.Millisecond
-	c, process, stopping, deadline := h.cluster, h.process, h.node, h.cluster.GetNow()+stopTimeout
+	c, process, stopping, deadline := h.cluster, h.process, h.node, h.cluster.GetNow()+timeout
 	process.Run(stopping.BeginStop)
 	var pollCompletion func()
 	pollCompletion = func() {

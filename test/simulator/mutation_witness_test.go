@@ -54,6 +54,14 @@ var witnessMutations = []mutation{
 		original: "(copyCount == 0 ||", replacement: "(true ||",
 	},
 	{
+		name: "stopping peer exits before its successors vote", file: "core/node/node.go", tests: "ThirdOfThePeersStops",
+		original: "&& !n.Witness.AwaitsSuccessor()", replacement: "",
+	},
+	{
+		name: "successor of a stopping peer has no limit", file: "core/witness/recruitment.go", tests: "GeneralShutdown",
+		original: "if replaced.isStopping() {", replacement: "if false {",
+	},
+	{
 		name: "lost store is not disputed", file: "core/witness/foreign_copies.go", tests: "LateHolderReports",
 		original: "if isPeer && !isRevoked &&", replacement: "if false &&",
 	},

@@ -69,6 +69,9 @@ func (p *Peers) IsOutboundOnly(id protocol.PeerID) bool {
 // GetEligibleCount returns the number of eligible peers.
 func (p *Peers) GetEligibleCount() int { return p.eligibleCount }
 
+// GetDialableCount returns the number of eligible peers that are not outbound-only.
+func (p *Peers) GetDialableCount() int { return p.dialableCount }
+
 func (p *Peers) isRecordEvacuating(record *protocol.PeerRecord) bool {
 	return record.State != protocol.PeerActive || p.orders.IsDraining(record.ID) || p.orders.isAlerted(record.ID, record.Domain)
 }
@@ -101,6 +104,12 @@ func (p *Peers) GetFault(id protocol.PeerID) protocol.RefusalReason {
 func (p *Peers) GetSupportedFormat(id protocol.PeerID) protocol.FormatVersion {
 	record, _ := p.GetPeer(id)
 	return record.GetSupportedFormat()
+}
+
+// IsStopping reports whether a peer's record says that its process is in a planned stop, or has ended with one.
+func (p *Peers) IsStopping(id protocol.PeerID) bool {
+	record, _ := p.GetPeer(id)
+	return record.IsStopping()
 }
 
 // HasSlowUplink reports whether a peer's record says that its uplink cannot carry the traffic of a witness.

@@ -19,15 +19,16 @@ func (r orderRank) isLess(other orderRank) bool {
 // orderEffects is the fold of all orders in rank order. It consists of last-writer-wins
 // registers and grow-only sets, so a late order needs no replay of the others.
 type orderEffects struct {
-	lastSerial   uint64
-	settings     Settings
-	settingRanks [len(settingAssignments)]orderRank
-	targetFormat protocol.FormatVersion
-	peerAlerts   map[protocol.PeerID]alertRegister
-	domainAlerts map[string]alertRegister // By protocol.GetTextKey.
-	salvages     map[protocol.PeerID]Salvage
-	draining     map[protocol.PeerID]bool
-	revoked      revokedSet
+	lastSerial        uint64
+	settings          Settings
+	settingRanks      [len(settingAssignments)]orderRank
+	targetFormat      protocol.FormatVersion
+	allowsGroupGrowth bool
+	peerAlerts        map[protocol.PeerID]alertRegister
+	domainAlerts      map[string]alertRegister // By protocol.GetTextKey.
+	salvages          map[protocol.PeerID]Salvage
+	draining          map[protocol.PeerID]bool
+	revoked           revokedSet
 
 	suspended          map[protocol.PeerID]bool
 	revokedByAuthority map[protocol.PeerID]bool
@@ -68,6 +69,7 @@ func (e *orderEffects) applyOrder(order *protocol.Order, stored storedOrder, ind
 	switch order.Kind {
 	case protocol.OrderFormat:
 		e.targetFormat = max(e.targetFormat, order.Format)
+		e.allowsGroupGrowth = e.allowsGroupGrowth || order.AllowsGroupGrowth
 		e.settings.HasParityFormat = e.targetFormat >= protocol.FormatVersioned
 	case protocol.OrderSalvage:
 		e.applySalvage(order, stored.signed, rank)

@@ -38,6 +38,9 @@ func (o *Orders) SetSettings(settings Settings) { o.effects.settings = settings 
 // GetTargetFormat returns the highest version of any protocol.OrderFormat. Groups rise to it, and a peer below it is not eligible.
 func (o *Orders) GetTargetFormat() protocol.FormatVersion { return o.effects.targetFormat }
 
+// AllowsGroupGrowth reports whether any protocol.OrderFormat lets the groups of a large archive exceed Archive.WitnessCount.
+func (o *Orders) AllowsGroupGrowth() bool { return o.effects.allowsGroupGrowth }
+
 // IsRevoked reports whether the certificate of a peer or client was revoked.
 func (o *Orders) IsRevoked(id protocol.PeerID) bool { return o.effects.revoked.containsID(id) }
 

@@ -31,6 +31,7 @@ type Peers struct {
 
 	store           peerStore
 	eligibleCount   int
+	dialableCount   int             // Of the eligible peers.
 	owner           protocol.PeerID // The peer that gossips this table, or zero. No order removes its record.
 	delaysAbsences  bool
 	recordedHolders map[protocol.PeerID]bool // See SetRecordedHolders.
@@ -142,17 +143,24 @@ func mayHaveRestarted(previous, next *protocol.PeerRecord) bool {
 
 func isChangeUrgent(previous, next *protocol.PeerRecord) bool {
 	return next.State != previous.State || next.Address != previous.Address || next.Reachability != previous.Reachability ||
-		next.Fault != previous.Fault || next.AbsentSince < previous.AbsentSince
+		next.Fault != previous.Fault || next.IsStopping() != previous.IsStopping() || next.AbsentSince < previous.AbsentSince
 }
 
 // storePeer also derives the peer's eligibility.
 func (p *Peers) storePeer(record *protocol.PeerRecord, isAbsent bool) {
 	isEligible := !isAbsent && p.IsEligibleIfPresent(record)
-	if p.IsEligible(record.ID) {
-		p.eligibleCount--
-	}
-	if isEligible {
-		p.eligibleCount++
-	}
+	p.addToCounts(record.ID, -1)
 	p.store.putRecord(record, selectFlag(flagAbsent, isAbsent)|selectFlag(flagEligible, isEligible))
+	p.addToCounts(record.ID, 1)
+}
+
+// addToCounts adds delta to each count that includes the stored record of a peer.
+func (p *Peers) addToCounts(id protocol.PeerID, delta int) {
+	flags := p.store.getFlags(id)
+	if flags.hasAny(flagEligible) {
+		p.eligibleCount += delta
+		if !flags.hasAny(flagOutboundOnly) {
+			p.dialableCount += delta
+		}
+	}
 }

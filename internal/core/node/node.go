@@ -42,6 +42,7 @@ type Config struct {
 	// MaxUploadRate is in bytes per second, or 0 for no limit.
 	MaxUploadRate  int64
 	UplinkEstimate bandwidth.Estimate
+	Uptime         membership.Uptime
 }
 
 // Node is one peer. Its methods must run inside the driver of its Reactor.
@@ -55,6 +56,8 @@ type Node struct {
 	reactor       *reactor.Reactor
 	table         *directory.Table
 	standing      *standing.Monitor
+	maxUploadRate int64
+	uptime        membership.Uptime
 	stopStartedAt reactor.Instant
 }
 
@@ -65,9 +68,12 @@ func New(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{reactor: config.Reactor, table: config.Table, Witness: witnessService, Router: routing.New(config.Reactor, config.Table)}
-	// The first record has the mark, because the traffic of its replicas may soon keep the peer from spreading a second.
-	config.Self.SetSlowUplink(isUplinkSlow(config.MaxUploadRate, config.UplinkEstimate.Uplink))
+	n := &Node{
+		reactor: config.Reactor, table: config.Table, Witness: witnessService, Router: routing.New(config.Reactor, config.Table),
+		maxUploadRate: config.MaxUploadRate, uptime: config.Uptime,
+	}
+	// The first record has the traits, because the traffic of its replicas may soon keep a slow peer from spreading a second.
+	n.updateTraits(&config.Self, config.UplinkEstimate.Uplink)
 	n.Gossip = directory.NewGossip(config.Reactor, config.Table, config.Self)
 	n.standing = standing.NewMonitor(config.Reactor, config.Table, n.Gossip, n.Router)
 	if witnessService.MayBeRestored() {
@@ -85,7 +91,7 @@ func New(config Config) (*Node, error) {
 	n.Witness.SetHolder(n.Holder)
 	n.Reads = holder.NewReadServer(n.Holder)
 	n.watchRevocation()
-	n.watchUplink(config.MaxUploadRate)
+	n.watchTraits()
 	return n, nil
 }
 
@@ -102,15 +108,31 @@ func (n *Node) IsEvacuating() bool {
 // IsEmpty reports whether the disk has no copy and no custody log.
 func (n *Node) IsEmpty() bool { return n.Holder.IsEmpty() && n.Witness.IsEmpty() }
 
-// BeginStop starts a graceful stop, which transfers leaderships and hands off copies. It records nothing durable.
+// BeginStop starts a graceful stop, which hands off leaderships, seats and copies. It records nothing durable.
 func (n *Node) BeginStop() {
 	n.stopStartedAt = n.reactor.GetNow()
+	n.Gossip.UpdateSelf((*protocol.PeerRecord).MarkStopping)
 	n.Witness.BeginStop()
 	n.Holder.BeginStop()
+}
+
+// IsGeneralShutdown reports whether other peers are stopping, and no eligible one stays. No receiver will then appear soon.
+func (n *Node) IsGeneralShutdown() bool {
+	hasStoppingPeer := false
+	for id := range membership.DrawPeers(n.reactor.Random, n.table) {
+		if id == n.reactor.Self || !n.table.Peers.IsEligible(id) {
+			continue
+		}
+		if !n.table.Peers.IsStopping(id) {
+			return false
+		}
+		hasStoppingPeer = true
+	}
+	return hasStoppingPeer
 }
 
 // IsStopComplete reports whether a stopping peer has nothing to gain by waiting.
 func (n *Node) IsStopComplete() bool {
 	hasWaited := n.reactor.GetNow()-n.stopStartedAt >= leaderTransferTimeout
-	return n.IsRevoked() || n.Holder.IsDrained() && (hasWaited || n.Witness.GetStatus().LeaderCount == 0)
+	return n.IsRevoked() || n.Holder.IsDrained() && !n.Witness.AwaitsSuccessor() && (hasWaited || n.Witness.GetStatus().LeaderCount == 0)
 }

@@ -12,8 +12,6 @@ const (
 	balanceInterval = 20 * time.Second
 	// slowMoveInterval separates two attempts to replace a slow follower. The first is at once, because its documents may be unreadable meanwhile.
 	slowMoveInterval = 5 * time.Second
-	// maxShareFactor times its share of replicas excludes a peer from a move, so that a small domain does not get every group.
-	maxShareFactor = 2
 	// minReplicaGain is the smallest difference in replicas that a move evens out. One less would only swap the two peers' counts.
 	minReplicaGain = 2
 )
@@ -31,14 +29,9 @@ func (r *repairer) balanceReplicas(voters voterSet) {
 		return record.Domain != "" && 2*r.countDomainMembers(record.Domain, protocol.Member{}) >= len(voters)
 	})
 	if !r.moveFullestReplica(concentrated, sharedDomainPenalty/2) {
-		r.moveFullestReplica(followers.filterVoters(func(voter voterFacts) bool { return r.table.Routes.GetReplicaCount(voter.Peer) > r.getReplicaShare() }), minReplicaGain)
+		share := r.population.getReplicaShare(r.leader.GetGroupConfig())
+		r.moveFullestReplica(followers.filterVoters(func(voter voterFacts) bool { return r.table.Routes.GetReplicaCount(voter.Peer) > share }), minReplicaGain)
 	}
-}
-
-// getReplicaShare returns the mean number of replicas of an eligible peer, rounded up.
-func (r *repairer) getReplicaShare() int {
-	archive, peerCount := r.table.GetArchive(), max(1, r.table.Peers.GetEligibleCount())
-	return (archive.GroupCount*archive.WitnessCount + peerCount - 1) / peerCount
 }
 
 // moveSlowReplica reports whether it began to replace a follower with a slow uplink. Any faster peer may succeed it, if
@@ -50,21 +43,21 @@ func (r *repairer) moveSlowReplica(voters voterSet) bool {
 	}
 	r.nextSlowMoveTime, r.recruiting.failureCount = r.reactor.GetNow()+r.reactor.AddJitter(slowMoveInterval), 0
 	isFast := func(id protocol.PeerID) bool { return !r.table.Peers.HasSlowUplink(id) }
-	return len(r.drawNonWitnesses(minNonWitnessCount+1, isFast)) > minNonWitnessCount && r.startMove(slow.Member, candidateLimits{maxPenalty: slowUplinkPenalty - 1})
+	return len(drawNonWitnesses(r.reactor, r.table, r.leader.GetGroupConfig(), minNonWitnessCount+1, isFast)) > minNonWitnessCount && r.startMove(slow.Member, candidateLimits{maxPenalty: slowUplinkPenalty - 1})
 }
 
-// moveFullestReplica reports whether it began to replace the follower with the most replicas, by a peer whose penalty is lower by minGain.
+// moveFullestReplica reports whether it began to replace the follower with the highest load, by a peer whose penalty is lower by minGain.
 func (r *repairer) moveFullestReplica(followers voterSet, minGain int) bool {
 	if len(followers) == 0 {
 		return false
 	}
 	fullest := slices.MaxFunc(followers, func(left, right voterFacts) int {
-		return r.table.Routes.GetReplicaCount(left.Peer) - r.table.Routes.GetReplicaCount(right.Peer)
+		return r.getCandidateFacts(left.Peer, left.Member).getLoad() - r.getCandidateFacts(right.Peer, right.Member).getLoad()
 	}).Member
 	facts := r.getCandidateFacts(fullest.Peer, fullest)
 	facts.hasSlowUplink = false // Only moveSlowReplica may trade a fast holder for a slow one.
 	penalty, _ := rankCandidate(facts, candidateLimits{})
-	return r.startMove(fullest, candidateLimits{replicaLimit: maxShareFactor * r.getReplicaShare(), maxPenalty: penalty - minGain})
+	return r.startMove(fullest, candidateLimits{replicaLimit: r.population.getReplicaLimit(r.leader.GetGroupConfig()), maxPenalty: penalty - minGain})
 }
 
 // startMove reports whether it began a recruitment. It probes nobody unless the directory shows a candidate within limits.

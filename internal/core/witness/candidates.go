@@ -4,11 +4,13 @@ import "custody/internal/protocol"
 
 // Each penalty outweighs the sum of all lower ones, and their sum is below the penalty that placement.ChoosePeers gives a suspect peer.
 const (
-	// sharedDomainPenalty applies for each member in the candidate's failure domain. It exceeds any number of replicas, which cost 1 each.
+	// sharedDomainPenalty applies for each member in the candidate's failure domain. It exceeds any load, of which each replica is 1.
 	sharedDomainPenalty = 1 << 18
 	slowUplinkPenalty   = 16 * sharedDomainPenalty
 	// stalledPenalty is the highest, so that peers which never become voters cannot keep a group from trying the others.
 	stalledPenalty = 2 * slowUplinkPenalty
+	// excludedPenalty puts the peers that a recruitment cannot take behind all others.
+	excludedPenalty = 2*stalledPenalty - 1
 )
 
 // candidateFacts is what a leader knows about an eligible peer as the successor of a voter.
@@ -19,6 +21,17 @@ type candidateFacts struct {
 	hasSlowUplink     bool
 	sharedDomainCount int // Of the members in its failure domain, apart from the replaced one.
 	replicaCount      int
+	hasLongUptime     bool
+	replicaShare      int // The mean of replicaCount over all dialable peers.
+}
+
+// getLoad counts a short uptime as one share of replicas. A peer that is usually present therefore comes
+// first only until it has one share more than the others, which keeps it below twice the share.
+func (c candidateFacts) getLoad() int {
+	if c.hasLongUptime {
+		return c.replicaCount
+	}
+	return c.replicaCount + c.replicaShare
 }
 
 // candidateLimits are the demands of one recruitment.
@@ -30,7 +43,7 @@ type candidateLimits struct {
 
 // rankCandidate decides whether a peer may be recruited. Among those that may, the lowest penalty wins.
 func rankCandidate(candidate candidateFacts, limits candidateLimits) (penalty int, isAllowed bool) {
-	penalty = candidate.sharedDomainCount*sharedDomainPenalty + candidate.replicaCount
+	penalty = candidate.sharedDomainCount*sharedDomainPenalty + candidate.getLoad()
 	if candidate.hasSlowUplink {
 		penalty += slowUplinkPenalty
 	}

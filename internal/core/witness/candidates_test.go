@@ -13,6 +13,9 @@ func TestRankCandidateOrdersPeers(t *testing.T) {
 	for _, candidate := range []candidateFacts{
 		{},
 		{replicaCount: 1},
+		{replicaCount: 9, replicaShare: 10, hasLongUptime: true},
+		{replicaShare: 10},
+		{replicaCount: 11, replicaShare: 10, hasLongUptime: true},
 		{replicaCount: manyReplicas},
 		{sharedDomainCount: 1},
 		{sharedDomainCount: manyMembers, replicaCount: manyReplicas},

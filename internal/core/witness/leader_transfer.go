@@ -67,8 +67,16 @@ func (r *repairer) transferLeadershipTo(successor protocol.Member) bool {
 		return false
 	}
 	r.nextTransferTime, r.nextStepTime = now+leaderTransferBackoff, now+changeTimeout
+	r.transferee = successor
 	r.leader.TransferLeadership(successor.Replica)
 	return true
+}
+
+// abandonRefusedTransfer ends the wait for a voter that refuses the leadership, because it has begun to stop together with this peer.
+func (r *repairer) abandonRefusedTransfer() {
+	if r.transferee.Replica != 0 && r.table.Peers.IsStopping(r.transferee.Peer) {
+		r.transferee, r.nextTransferTime, r.nextStepTime = protocol.Member{}, 0, 0
+	}
 }
 
 // isRecruitmentBlocked reports whether another voter may reach the candidates that this leader cannot.

@@ -62,7 +62,7 @@ func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserv
 		events:        &eventFeed{leaderContext: shared},
 		supervisor:    &supervisor{leaderContext: shared},
 		notifier:      newNotifier(shared, s.restarts),
-		repairer:      newRepairer(shared, s.host, func() { s.replacementCount++ }),
+		repairer:      newRepairer(shared, s.host, s.population, func() { s.replacementCount++ }),
 		raiser:        &formatRaiser{leaderContext: shared},
 	}
 	s.leaderships[shared.group] = l

@@ -10,7 +10,7 @@ import (
 
 // A witness holds no data of its group, so a learner hands off its copies before it votes. All other repair waits for
 // the learner, and a lost group is worse than a voter with copies. That wait therefore ends in two cases:
-//   - The group would not survive another failure, or a voter is in danger, and urgentHandoffTimeout has passed.
+//   - The group would not survive another failure beside its stopping voters, or a voter is in danger, and urgentHandoffTimeout has passed.
 //   - The group needs a voter, and more than maxBlockedLearnerCount learners in a row could not hand off.
 
 const (
@@ -41,7 +41,7 @@ func (r *repairer) advanceLearner(learner protocol.Member, voters voterSet, isNe
 	isCaughtUp := r.leader.IsResponsive(learner) && r.leader.IsCaughtUp(learner)
 	r.updateLearnerProgress(learner, copyCount, isCaughtUp)
 	isStalled := now-r.learner.improvedAt > learnerStallTimeout
-	isUrgent := voters.countSpareVoters() <= 0 || slices.ContainsFunc(voters, func(voter voterFacts) bool { return voter.isInDanger })
+	isUrgent := voters.isAtRisk() || slices.ContainsFunc(voters, func(voter voterFacts) bool { return voter.isInDanger })
 	hasWaitEnded := isUrgent && now-r.learner.caughtUpAt >= urgentHandoffTimeout ||
 		isNeeded && isStalled && r.recruiting.blockedLearnerCount >= maxBlockedLearnerCount
 	switch {

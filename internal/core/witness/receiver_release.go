@@ -59,7 +59,7 @@ func (r *repairer) startReceiverProbe() {
 		return
 	}
 	route := r.leader.GetGroupConfig()
-	candidates := r.drawNonWitnesses(minNonWitnessCount, r.table.Peers.IsEligible)
+	candidates := drawNonWitnesses(r.reactor, r.table, route, minNonWitnessCount, r.table.Peers.IsEligible)
 	for _, member := range route.Members {
 		if r.canLead(member) {
 			candidates = append(candidates, member.Peer)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/core/directory"
 	"custody/internal/core/placement"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
@@ -49,6 +50,9 @@ type recruitment struct {
 // planReplacement accepts any penalty, because a poor witness is better than none.
 func (r *repairer) planReplacement(voters voterSet, replaced voterFacts) recruitment {
 	plan := recruitment{replaced: replaced.Member, limits: candidateLimits{minFormat: r.getRequiredFormat(), maxPenalty: math.MaxInt}}
+	if replaced.isStopping() {
+		plan.limits.replicaLimit = r.population.getReplicaLimit(r.leader.GetGroupConfig())
+	}
 	switch {
 	case len(voters) < protocol.MinVoterCount:
 		plan.requiredCount = 1
@@ -70,6 +74,7 @@ func (r *repairer) getCandidateFacts(peer protocol.PeerID, replaced protocol.Mem
 		isDialable: !record.Reachability.IsOutboundOnly, supportedFormat: record.GetSupportedFormat(),
 		hasStalled: slices.Contains(r.recruiting.stalledPeers, peer), hasSlowUplink: record.HasSlowUplink(),
 		sharedDomainCount: r.countDomainMembers(record.Domain, replaced), replicaCount: r.table.Routes.GetReplicaCount(peer),
+		hasLongUptime: record.HasLongUptime(), replicaShare: r.population.getReplicaShare(r.leader.GetGroupConfig()),
 	}
 }
 
@@ -82,19 +87,37 @@ func (r *repairer) countDomainMembers(domain string, excluded protocol.Member) (
 	return count
 }
 
-// chooseCandidates returns the dialable non-witnesses to probe, the best first. Those that the limits of plan exclude still count as holders.
+// isCandidate reports whether an eligible peer may become a witness. Many peers stop together, so a stopping one is no successor.
+func isCandidate(table *directory.Table, id protocol.PeerID) bool {
+	return !table.Peers.IsOutboundOnly(id) && !table.Peers.IsStopping(id)
+}
+
+// countRequiredCandidates returns how many of nonWitnessCount peers outside a group must be candidates, if candidateCount are.
+// One of them may be outbound-only. Two such peers may have no path to each other.
+func countRequiredCandidates(r *reactor.Reactor, table *directory.Table, route protocol.GroupConfig, candidateCount, nonWitnessCount int) int {
+	if candidateCount > 0 && candidateCount < nonWitnessCount && len(drawNonWitnesses(r, table, route, 1, table.Peers.IsOutboundOnly)) > 0 {
+		return nonWitnessCount - 1
+	}
+	return nonWitnessCount
+}
+
+// chooseCandidates returns the non-witnesses to probe, the best first. Those that the limits of plan exclude still count as holders.
 func (r *repairer) chooseCandidates(plan recruitment) []protocol.PeerID {
-	isDialable := func(id protocol.PeerID) bool { return !r.table.Peers.IsOutboundOnly(id) }
-	return placement.ChoosePeers(r.reactor, r.table, r.leader.GetGroupConfig(), probedCandidateCount, isDialable, func(record protocol.PeerRecord) int {
-		penalty, _ := rankCandidate(r.getCandidateFacts(record.ID, plan.replaced), plan.limits)
-		return penalty
+	isIncluded := func(id protocol.PeerID) bool { return isCandidate(r.table, id) }
+	return placement.ChoosePeers(r.reactor, r.table, r.leader.GetGroupConfig(), probedCandidateCount, isIncluded, func(record protocol.PeerRecord) int {
+		if penalty, isAllowed := rankCandidate(r.getCandidateFacts(record.ID, plan.replaced), plan.limits); isAllowed {
+			return penalty
+		}
+		return excludedPenalty
 	})
 }
 
-// drawNonWitnesses returns up to count random eligible peers outside the group that isAllowed accepts.
-func (r *repairer) drawNonWitnesses(count int, isAllowed func(protocol.PeerID) bool) []protocol.PeerID {
-	isIncluded := func(id protocol.PeerID) bool { return r.table.Peers.IsEligible(id) && isAllowed(id) }
-	return placement.ChoosePeers(r.reactor, r.table, r.leader.GetGroupConfig(), count, isIncluded, func(protocol.PeerRecord) int { return 0 })
+// drawNonWitnesses returns up to count random eligible peers outside the group that are not stopping, and that isAllowed accepts.
+func drawNonWitnesses(r *reactor.Reactor, table *directory.Table, route protocol.GroupConfig, count int, isAllowed func(protocol.PeerID) bool) []protocol.PeerID {
+	isIncluded := func(id protocol.PeerID) bool {
+		return table.Peers.IsEligible(id) && !table.Peers.IsStopping(id) && isAllowed(id)
+	}
+	return placement.ChoosePeers(r, table, route, count, isIncluded, func(protocol.PeerRecord) int { return 0 })
 }
 
 // recruitWitness probes some candidates, and adds the best of the first plan.requiredCount that answer as a learner.
@@ -102,10 +125,7 @@ func (r *repairer) drawNonWitnesses(count int, isAllowed func(protocol.PeerID) b
 func (r *repairer) recruitWitness(plan recruitment) {
 	r.recruiting.hasUnreachableCandidate = false
 	candidates := r.chooseCandidates(plan)
-	// One of the non-witnesses may be outbound-only. Two of them may have no path to each other.
-	if len(candidates) > 0 && len(candidates) < plan.requiredCount && len(r.drawNonWitnesses(1, r.table.Peers.IsOutboundOnly)) > 0 {
-		plan.requiredCount--
-	}
+	plan.requiredCount = countRequiredCandidates(r.reactor, r.table, r.leader.GetGroupConfig(), len(candidates), plan.requiredCount)
 	if len(candidates) < plan.requiredCount {
 		r.failRecruitment()
 		return

@@ -18,6 +18,7 @@ const (
 	removalReasonNone  removalReason = iota
 	removalReasonMoved               // It is healthy, and balanceReplicas has found a better peer.
 	removalReasonUnfit
+	removalReasonStopping // Its peer exits with the seat if there is no successor, so the group never shrinks for it.
 	removalReasonEvacuating
 	removalReasonUnreachable
 	removalReasonGone // Its peer runs, and has deleted or disqualified the replica.
@@ -36,6 +37,7 @@ type voterFacts struct {
 
 func (v voterFacts) isSilent() bool           { return !v.isResponsive }
 func (v voterFacts) isEvacuating() bool       { return v.reason == removalReasonEvacuating }
+func (v voterFacts) isStopping() bool         { return v.reason == removalReasonStopping }
 func (v voterFacts) isFollowerInDanger() bool { return v.isInDanger && !v.isLeader }
 
 // awaitsRemoval reports whether the voter's peer wants to delete its log, which it does only after its removal.
@@ -74,6 +76,11 @@ func (s voterSet) findFirst(isMatch func(voterFacts) bool) (voterFacts, bool) {
 // findWorst requires that the set is not empty.
 func (s voterSet) findWorst() voterFacts {
 	return slices.MaxFunc(s, func(left, right voterFacts) int { return left.getRemovalRank() - right.getRemovalRank() })
+}
+
+// isAtRisk reports whether the set would survive no further failure once its stopping voters have exited.
+func (s voterSet) isAtRisk() bool {
+	return s.countSpareVoters() <= len(s.filterVoters(func(voter voterFacts) bool { return voter.isResponsive && voter.isStopping() }))
 }
 
 // countSpareVoters returns how many further failures the set survives. It is negative without a responsive majority.

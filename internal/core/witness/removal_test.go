@@ -14,6 +14,7 @@ func parseVoters(t *testing.T, description string) (voters voterSet) {
 		"slow":        {isResponsive: true, hasSlowUplink: true},
 		"moved":       {isResponsive: true, reason: removalReasonMoved},
 		"unfit":       {isResponsive: true, reason: removalReasonUnfit},
+		"stopping":    {isResponsive: true, reason: removalReasonStopping},
 		"leaving":     {isResponsive: true, reason: removalReasonEvacuating},
 		"danger":      {isResponsive: true, reason: removalReasonEvacuating, isInDanger: true},
 		"silent":      {},
@@ -61,6 +62,8 @@ func TestChooseRemovedVoter(t *testing.T) {
 		{"also beside a silent voter", noSuccessor, "healthy silent leaving healthy", 3},
 		{"the smallest group releases nobody", noSuccessor, "healthy leaving healthy", 0},
 		{"a revoked voter is released", noSuccessor, "healthy gone revoked healthy healthy", 3},
+		{"a group never shrinks for a stop", noSuccessor, "healthy stopping stopping healthy healthy", 0},
+		{"a successor releases a stopping voter", ordinary, "healthy unfit stopping healthy healthy healthy", 3},
 		{"other voters keep their seats", noSuccessor, "healthy unfit unreachable gone healthy", 0},
 
 		{"danger does not wait for a learner", afterWait, "healthy healthy danger healthy healthy", 3},

@@ -17,6 +17,8 @@ import (
 //	recruitment.go       probes the candidates, and adds the best as a learner
 //	learner.go           promotes or removes the learner
 //	balance.go           moves the replicas of healthy voters
+//	population.go        derives the number of voters, and a peer's share of replicas
+//	planned_stop.go      keeps a stopping peer running until it is replaced
 //	mass_failure.go      paces the repairs after a split or a mass failure
 //	receiver_release.go  frees a witness as the receiver of an evacuation
 //	leader_transfer.go   hands the leadership to another voter
@@ -33,6 +35,7 @@ const changeTimeout = 3 * time.Second
 type repairer struct {
 	leaderContext
 	host             *multiraft.Host
+	population       *population
 	countReplacement func()
 
 	nextStepTime       reactor.Instant
@@ -44,6 +47,8 @@ type repairer struct {
 	// endangered is the first follower in danger, as it has been since endangeredSince.
 	endangered      protocol.Member
 	endangeredSince reactor.Instant
+	// transferee is the voter that was last asked to take over the leadership.
+	transferee protocol.Member
 	// moved is the healthy voter that the current learner, or the newest voter, replaces.
 	moved protocol.ReplicaID
 
@@ -53,19 +58,20 @@ type repairer struct {
 	receiverProbe receiverProbe
 }
 
-func newRepairer(shared leaderContext, host *multiraft.Host, countReplacement func()) *repairer {
+func newRepairer(shared leaderContext, host *multiraft.Host, population *population, countReplacement func()) *repairer {
 	return &repairer{
-		leaderContext: shared, host: host, countReplacement: countReplacement,
+		leaderContext: shared, host: host, population: population, countReplacement: countReplacement,
 		nextBalanceTime: shared.reactor.GetNow() + shared.reactor.AddJitter(balanceInterval),
 	}
 }
 
 // repairGroup takes at most one step, the most urgent first. A case without a body has either taken its step, or waits.
 func (r *repairer) repairGroup() {
+	r.abandonRefusedTransfer()
 	if !r.leader.IsCurrent() || r.recruiting.isRunning || r.reactor.GetNow() < r.nextStepTime || r.yieldLeadership() {
 		return
 	}
-	members, voters, targetCount := r.leader.GetGroupConfig().Members, r.listVoters(), r.table.GetArchive().WitnessCount
+	members, voters, targetCount := r.leader.GetGroupConfig().Members, r.listVoters(), r.population.getTargetCount(r.leader.GetGroupConfig())
 	learnerIndex := slices.IndexFunc(members, func(member protocol.Member) bool { return member.IsLearner })
 	removed, isRemovalDue := chooseRemovedVoter(removalFacts{
 		voters: voters, targetCount: targetCount, hasLearner: learnerIndex >= 0,
@@ -117,6 +123,8 @@ func (r *repairer) getRemovalReason(member protocol.Member) removalReason {
 		return removalReasonUnreachable
 	case table.Peers.IsEvacuating(member.Peer):
 		return removalReasonEvacuating
+	case table.Peers.IsStopping(member.Peer):
+		return removalReasonStopping
 	// A witness whose disk takes no writes becomes unreachable by itself.
 	case table.Peers.IsOutboundOnly(member.Peer), fault == protocol.RefusalCannotDial, fault == protocol.RefusalDamagedDisk, r.isOutdated(member):
 		return removalReasonUnfit

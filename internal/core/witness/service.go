@@ -5,9 +5,6 @@
 package witness
 
 import (
-	"maps"
-	"slices"
-
 	"custody/internal/core/directory"
 	"custody/internal/core/ledger"
 	"custody/internal/core/multiraft"
@@ -24,6 +21,8 @@ type Service struct {
 	host      *multiraft.Host
 	forwarder *forwarder
 
+	population         *population
+	stop               plannedStop
 	searchHistory      *placement.History
 	leaderships        map[protocol.GroupID]*leadership
 	restarts           restartTimes
@@ -41,7 +40,7 @@ type Status struct {
 // New restores the replicas in the records of a witness log and starts their restart checks.
 func New(r *reactor.Reactor, table *directory.Table, log multiraft.Log, records [][]byte, watermarks multiraft.WatermarkStore) (*Service, error) {
 	s := &Service{
-		reactor: r, table: table, forwarder: newForwarder(r),
+		reactor: r, table: table, forwarder: newForwarder(r), population: &population{reactor: r, table: table},
 		leaderships: map[protocol.GroupID]*leadership{}, restarts: restartTimes{}, searchHistory: placement.NewHistory(),
 	}
 	s.expiryTimer = r.NewTimer(s.expireRestarts)
@@ -127,15 +126,8 @@ func (s *Service) SuspendReplicas() *multiraft.Host {
 	return s.host
 }
 
-// BeginStop makes the peer transfer its leaderships and refuse new replicas.
-func (s *Service) BeginStop() {
-	s.host.BeginStop()
-	for _, group := range slices.Sorted(maps.Keys(s.leaderships)) {
-		s.leaderships[group].repairer.transferLeadership()
-	}
-}
-
 func (s *Service) handleDirectoryChange(change directory.Change) {
+	s.population.updatePeakCount()
 	if !change.MayHaveRestarted {
 		return
 	}

@@ -37,8 +37,9 @@ type ArchiveSpec struct {
 	BootstrapMembers []roster.BootstrapMember
 	Epoch            time.Duration
 	GroupCount       int
-	WitnessCount     int
-	Parity           Parity // Empty selects ParityOn.
+	// WitnessCount fixes the size of the groups. Without it they have DefaultWitnessCount witnesses, and seven in a large archive.
+	WitnessCount int
+	Parity       Parity // Empty selects ParityOn.
 	// WritesBundle replaces the data directories by one Bundle, from which those of each machine are created.
 	WritesBundle bool
 	// AuthorityPath, if not empty, receives the CA key instead of Layout.GetAuthorityPath.
@@ -65,6 +66,7 @@ func (s ArchiveSpec) validateFields() error {
 // It returns the IDs of the bootstrap members. After an error the directory is empty again.
 func CreateArchive(ctx context.Context, layout Layout, spec ArchiveSpec) ([]protocol.PeerID, error) {
 	spec.Epoch, spec.GroupCount = cmp.Or(spec.Epoch, DefaultEpoch), cmp.Or(spec.GroupCount, DefaultGroupCount)
+	allowsGroupGrowth := spec.WitnessCount == 0
 	spec.WitnessCount = cmp.Or(spec.WitnessCount, DefaultWitnessCount)
 	if err := spec.validateFields(); err != nil {
 		return nil, err
@@ -78,7 +80,11 @@ func CreateArchive(ctx context.Context, layout Layout, spec ArchiveSpec) ([]prot
 	if err != nil {
 		return nil, err
 	}
-	bundle, err := issuer.createBundle(ctx, spec.BootstrapMembers, spec.Parity)
+	orders := []protocol.Order{{Kind: protocol.OrderFormat, Format: protocol.NewestFormat, AllowsGroupGrowth: allowsGroupGrowth}}
+	if spec.Parity == ParityOff {
+		orders = append(orders, Settings{Parity: spec.Parity}.createOrder())
+	}
+	bundle, err := issuer.createBundle(ctx, spec.BootstrapMembers, orders)
 	if err != nil {
 		return nil, err
 	}
@@ -129,8 +135,8 @@ func createIssuer(spec ArchiveSpec) (*Issuer, error) {
 	return issuer, err
 }
 
-// createBundle issues the bootstrap members' credentials and assigns their replicas.
-func (i *Issuer) createBundle(ctx context.Context, bootstrapMembers []roster.BootstrapMember, parity Parity) (*Bundle, error) {
+// createBundle issues the bootstrap members' credentials, assigns their replicas, and signs the first orders.
+func (i *Issuer) createBundle(ctx context.Context, bootstrapMembers []roster.BootstrapMember, orders []protocol.Order) (*Bundle, error) {
 	contents := bundleContents{
 		Version: bundleVersion, Archive: i.operator.Archive, Authority: i.operator.Credentials.Authority,
 		BootstrapMembers: make([]bundledBootstrapMember, len(bootstrapMembers)),
@@ -148,10 +154,6 @@ func (i *Issuer) createBundle(ctx context.Context, bootstrapMembers []roster.Boo
 	table := directory.NewTable(i.operator.GetArchive())
 	// The authority signs the orders, so that no revocation of an administrator can void them.
 	signer := directory.Signer{Kind: protocol.SignerAuthority, Key: i.authority.GetKey()}
-	orders := []protocol.Order{{Kind: protocol.OrderFormat, Format: protocol.NewestFormat}}
-	if parity == ParityOff {
-		orders = append(orders, Settings{Parity: parity}.createOrder())
-	}
 	for _, order := range orders {
 		if _, err := table.MergeOrder(signer.SignOrder(order)); err != nil {
 			return nil, err
@@ -161,7 +163,7 @@ func (i *Issuer) createBundle(ctx context.Context, bootstrapMembers []roster.Boo
 		table.Peers.MergePeer(record)
 	}
 	random := mathrand.New(mathrand.NewPCG(mathrand.Uint64(), mathrand.Uint64()))
-	for _, route := range witness.PlanBootstrapRoutes(records, contents.Archive.GroupCount, contents.Archive.WitnessCount, random) {
+	for _, route := range witness.PlanBootstrapRoutes(records, contents.Archive.GroupCount, witness.ChooseVoterCount(table, len(records), 0), random) {
 		table.Routes.MergeGroupConfig(route)
 	}
 	for _, index := range random.Perm(len(records))[:min(len(records), contactCount)] {

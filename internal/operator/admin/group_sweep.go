@@ -7,6 +7,7 @@ import (
 
 	"custody/internal/base/concurrency"
 	"custody/internal/core/directory"
+	"custody/internal/core/witness"
 	"custody/internal/protocol"
 )
 
@@ -117,7 +118,10 @@ func (a *Admin) GetGroupStatus(ctx context.Context, id protocol.GroupID, query p
 	if status.ObjectCount > 0 {
 		group.LongestHoldDurationSeconds = max(status.Time.Sub(status.OldestHeldSince), 0).Seconds()
 	}
-	group.setFailureTolerance(a.countImpairedVoters(group.Witnesses), a.GetArchive().WitnessCount)
+	fullVoterCount := readTable(a, func(table *directory.Table) int {
+		return witness.ChooseVoterCount(table, table.Peers.GetDialableCount(), len(group.Witnesses))
+	})
+	group.setFailureTolerance(a.countImpairedVoters(group.Witnesses), fullVoterCount)
 	return group, status, nil
 }
 

@@ -19,6 +19,7 @@ type Survey struct {
 
 	needsFinalize      bool // The archive's target is below protocol.NewestFormat.
 	witnessCount       int
+	absences           absenceCounts
 	profileCertificate identity.Description
 	isRevoked          func(protocol.PeerID) bool // For IDs that are not in Peers.
 }

@@ -82,6 +82,9 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 	a.addExpiredHolders(survey, groups.loads)
 	survey.addHolderLoads(groups.loads)
 	survey.countPeers()
+	survey.absences = readTable(a, func(table *directory.Table) absenceCounts {
+		return countAbsences(table, protocol.NewTimestamp(survey.Status.Time))
+	})
 	survey.markOutdatedPeers(readTable(a, getTargetFormat))
 	a.addNamesOfPeersInDanger(survey)
 	survey.Status.ShortestEpochSeconds = int64(survey.getShortestEpoch().Seconds())

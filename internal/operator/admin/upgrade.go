@@ -25,6 +25,9 @@ type Upgrade struct {
 	// PendingGroupCount counts the groups that have not confirmed FormatVersion.
 	PendingGroupCount int `json:"pending_group_count"`
 
+	// KeepsWitnessCount keeps the groups of five witnesses from growing. An earlier release has not recorded whether 'init' chose that number.
+	KeepsWitnessCount bool `json:"-"`
+
 	requiredPeerCount  int
 	movedByteCount     int64 // On OutdatedPeers.
 	availableByteCount int64 // On the upgraded peers that accept copies.
@@ -87,7 +90,8 @@ func (u *Upgrade) CheckFeasibility() error {
 // PublishUpgrade raises the archive's target version, which cannot be undone, and asks each outdated peer that answers to upgrade.
 func (a *Admin) PublishUpgrade(ctx context.Context, upgrade *Upgrade) error {
 	if readTable(a, getTargetFormat) < upgrade.FormatVersion {
-		if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderFormat, Format: upgrade.FormatVersion}); err != nil {
+		allowsGrowth := a.GetArchive().WitnessCount == DefaultWitnessCount && !upgrade.KeepsWitnessCount
+		if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderFormat, Format: upgrade.FormatVersion, AllowsGroupGrowth: allowsGrowth}); err != nil {
 			return err
 		}
 	}

@@ -37,6 +37,7 @@ var verdictRules = append([]verdictRule{
 	findSlowWitnesses,
 	findDegradedGroups,
 	findKeptCopies,
+	findLongAbsences,
 	findOutdatedPeers,
 	findUnfinishedUpgrade,
 }, warningRules...)

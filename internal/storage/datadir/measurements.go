@@ -1,0 +1,70 @@
+package datadir
+
+import (
+	"encoding/json"
+	"os"
+
+	"custody/internal/base/fsutil"
+	"custody/internal/core/bandwidth"
+	"custody/internal/core/membership"
+)
+
+// The JSON files with what the peer has measured about its machine.
+const (
+	uplinkFileName = "uplink"
+	uptimeFileName = "uptime"
+)
+
+type uplinkFile struct {
+	Version int
+	bandwidth.Estimate
+}
+
+type uptimeFile struct {
+	Version int
+	membership.Uptime
+}
+
+// ReadUplinkEstimate returns the estimate that was last written. Without a valid file it returns the zero value, so the peer measures again.
+func (d *Directory) ReadUplinkEstimate() bandwidth.Estimate {
+	var file uplinkFile
+	if d.readJSON(uplinkFileName, &file) != nil || file.Version != formatVersion || file.Uplink < 0 {
+		return bandwidth.Estimate{}
+	}
+	return file.Estimate
+}
+
+// WriteUplinkEstimate durably replaces the estimate.
+func (l *Locked) WriteUplinkEstimate(estimate bandwidth.Estimate) error {
+	return l.writeJSON(uplinkFileName, uplinkFile{formatVersion, estimate})
+}
+
+// ReadUptime returns the uptime that was last written. Without a valid file it returns that of a new peer.
+func (d *Directory) ReadUptime() membership.Uptime {
+	var file uptimeFile
+	if d.readJSON(uptimeFileName, &file) != nil || file.Version != formatVersion || file.Credit < 0 {
+		return membership.Uptime{}
+	}
+	return file.Uptime
+}
+
+// WriteUptime durably replaces the uptime.
+func (l *Locked) WriteUptime(uptime membership.Uptime) error {
+	return l.writeJSON(uptimeFileName, uptimeFile{formatVersion, uptime})
+}
+
+func (d *Directory) readJSON(name string, file any) error {
+	contents, err := os.ReadFile(d.getFilePath(name))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(contents, file)
+}
+
+func (l *Locked) writeJSON(name string, file any) error {
+	contents, err := json.Marshal(file)
+	if err != nil {
+		return err
+	}
+	return fsutil.WriteFile(l.getFilePath(name), contents, fileMode)
+}
