@@ -312,7 +312,7 @@ func TestWriteThatEndangersOtherMembersWaitsForAFill(t *testing.T) {
 	overwrite := f.prepareStore(f.newStore(peerA, slotNames[1]))
 	refused := &protocol.Delete{Token: f.newToken(), Object: getObjectID(slotNames[2])}
 	f.expectCodes(f.applyCommand(writer, refused), protocol.CodeOverloaded)
-	f.expectCodes(f.applyCommand(writer, f.newStore(peerA, "other", slotNames[3])), protocol.CodeOverloaded)
+	f.expectCodes(f.applyCommand(writer, f.newStore(peerA, "other", slotNames[3])), protocol.CodeOK, protocol.CodeOverloaded)
 	expectEqual(t, "blocked slots", f.stripes.TakeBlockedSlots()[1], 1<<2|1<<3)
 	f.expectCodes(f.commitObjects(peerA, overwrite, slotNames[1]), protocol.CodeOK)
 	f.expectCodes(f.deleteObject(slotNames[7]), protocol.CodeOK) // An unavailable member takes no spare along.
@@ -322,6 +322,11 @@ func TestWriteThatEndangersOtherMembersWaitsForAFill(t *testing.T) {
 	f.expectCodes(f.deleteObject(slotNames[3]), protocol.CodeOverloaded) // The rows on the encoder count as one.
 	f.disperseRows(1)
 	f.expectCodes(f.deleteObject(slotNames[3]), protocol.CodeOK)
+}
+
+func TestStoreOverwritesAsManyMembersAsTheSparesPermit(t *testing.T) {
+	f := newStripedFixture(t)
+	f.expectCodes(f.applyCommand(writer, f.newStore(peerA, slotNames[:7]...)), append([]protocol.Code{protocol.CodeOverloaded}, make([]protocol.Code, 6)...)...)
 }
 
 func TestWriteDoesNotWaitIfNoMemberCanGain(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"custody/internal/core/ledger/outcomes"
 	"custody/internal/core/ledger/records"
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/ledger/transfers"
 	"custody/internal/protocol"
 )
@@ -51,8 +52,8 @@ func (l *Ledger) prepareStore(entry *protocol.LogEntry, command *protocol.Prepar
 	for _, item := range opened.IteratePendingItems {
 		written = append(written, item.Object)
 	}
-	if refusal := l.stripes.CheckWrites(written...); refusal != nil {
-		return refusal
+	for _, blocked := range l.stripes.ListBlockedWrites(written...) {
+		opened.Codes[slices.Index(opened.Objects, written[blocked])] = protocol.CodeOverloaded
 	}
 	return l.transfers.OpenTransfer(opened)
 }
@@ -154,8 +155,9 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 		code = l.recovery.GetAbsentDeleteCode(command)
 	}
 	if code == protocol.CodeOK {
-		if refusal := l.stripes.CheckWrites(command.Object); refusal != nil {
-			return refusal
+		if l.stripes.ListBlockedWrites(command.Object) != nil { // No outcome is recorded, so the client can repeat the request.
+			return protocol.NewError(protocol.CodeOverloaded,
+				"the delete would leave other documents with fewer than %d spare shards, so it waits for the repair of their parity: if that lasts, see 'custody status'", stripes.MinSpareCount)
 		}
 		var deleted *protocol.Label
 		nextVersion := protocol.Version(l.transfers.GetFirstUndecided())

@@ -86,51 +86,68 @@ func (s *Stripe) countSpares(staying protocol.SlotSet) int {
 	return int(s.SpareCount) - (s.AvailableMembers &^ staying).CountSlots()
 }
 
-// CheckWrites refuses a request that deletes or overwrites objects, if that would endanger the other members of their stripes.
-func (t *Table) CheckWrites(objects ...protocol.ObjectID) *protocol.Error {
+// ListBlockedWrites takes the objects that one request deletes or overwrites, and returns the indexes of those that
+// must wait for a fill, because their end would endanger other members. The request may write all the others.
+func (t *Table) ListBlockedWrites(objects ...protocol.ObjectID) (indexes []int) {
 	if t.byID.Len() == 0 {
 		return nil
 	}
-	written := map[*Stripe]protocol.SlotSet{}
-	for _, id := range objects {
+	written, documents := map[*Stripe]protocol.SlotSet{}, make([]*records.Object, len(objects))
+	for index, id := range objects {
 		if document := t.records.FindObject(id); document != nil {
+			documents[index] = document
 			for s := range t.IterateStripesOf(document) {
 				written[s] |= 1 << id.GetSlot()
 			}
 		}
 	}
-	blockedCount := 0
-	for s, slots := range written {
-		if t.isEndangered(s, slots) {
+	// A blocked member stays, and so relies on its other stripes too. Their writes need another pass.
+	for previousCount := -1; len(indexes) > previousCount; {
+		previousCount = len(indexes)
+		for index, document := range documents {
+			if document != nil && t.blockWrite(document, written) {
+				indexes, documents[index] = append(indexes, index), nil
+			}
+		}
+	}
+	return indexes
+}
+
+// blockWrite reports whether the write of document must wait, and then removes it from written.
+func (t *Table) blockWrite(document *records.Object, written map[*Stripe]protocol.SlotSet) (isBlocked bool) {
+	slot := document.Label.Object.GetSlot()
+	for s := range t.IterateStripesOf(document) {
+		if t.isEndangered(s, slot, written[s]) {
 			if t.blockedSlots == nil {
 				t.blockedSlots = map[protocol.StripeID]protocol.SlotSet{}
 			}
-			t.blockedSlots[s.ID] |= slots
-			blockedCount++
+			t.blockedSlots[s.ID] |= 1 << slot
+			isBlocked = true
 		}
 	}
-	if blockedCount == 0 {
-		return nil
+	for s := range t.IterateStripesOf(document) {
+		if isBlocked {
+			written[s] &^= 1 << slot
+		}
 	}
-	return protocol.NewError(protocol.CodeOverloaded,
-		"the write would leave other documents with fewer than %d spare shards, so it waits for the repair of their parity: if that lasts, see 'custody status'", MinSpareCount)
+	return isBlocked
 }
 
-// isEndangered reports whether the end of the members in written would leave too few spares to a member that relies on the stripe.
-func (t *Table) isEndangered(s *Stripe, written protocol.SlotSet) bool {
+// isEndangered reports whether the member in slot is a spare, and the end of all members in written would leave too few spares to one that relies on the stripe.
+func (t *Table) isEndangered(s *Stripe, slot protocol.Slot, written protocol.SlotSet) bool {
 	staying := t.getStayingMembers(s)
-	if !s.IsEstablished || s.IsLost() || staying&written == 0 || s.countSpares(staying&^written) >= MinSpareCount {
+	if !s.IsEstablished || s.IsLost() || !staying.HasSlot(slot) || s.countSpares(staying&^written) >= MinSpareCount {
 		return false
 	}
-	for slot := range (s.Members &^ written).IterateSlots() {
-		if !t.hasSuccessor(s, t.GetMember(s, slot), MinSpareCount) {
+	for remaining := range (s.Members &^ written).IterateSlots() {
+		if !t.hasSuccessor(s, t.GetMember(s, remaining), MinSpareCount) {
 			return true
 		}
 	}
 	return false
 }
 
-// TakeBlockedSlots returns the members, by stripe, whose writes CheckWrites has refused on this replica since the last call.
+// TakeBlockedSlots returns the members, by stripe, whose writes ListBlockedWrites has blocked on this replica since the last call.
 func (t *Table) TakeBlockedSlots() map[protocol.StripeID]protocol.SlotSet {
 	blocked := t.blockedSlots
 	t.blockedSlots = nil
