@@ -46,12 +46,15 @@ type Plan struct {
 	Jobs           []Job // The most important first.
 	RemovedStripes []protocol.StripeID
 	SurplusRows    []Row
+	// IsRestriping means that a job replaces a stripe, or that one may once a deferred member is free.
+	IsRestriping bool
 }
 
 // PlanWork returns the jobs in the order of their kinds. Fills that a delete awaits lead, and then those with the fewest spare shards.
 func PlanWork(group Group) (plan Plan) {
 	for index := range group.Stripes {
 		stripe := &group.Stripes[index]
+		plan.IsRestriping = plan.IsRestriping || slices.ContainsFunc(stripe.Members, func(member Member) bool { return member.IsDeferred })
 		if stripe.IsDeferred {
 			continue
 		}
@@ -67,7 +70,8 @@ func PlanWork(group Group) (plan Plan) {
 		}
 	}
 	if group.MayCreateStripes {
-		plan.Jobs = slices.Concat(plan.Jobs, planNewStripes(group.Documents), planRestriping(group.Stripes, group.CompactsStripes))
+		restriping := planRestriping(group.Stripes, group.CompactsStripes)
+		plan.Jobs, plan.IsRestriping = slices.Concat(plan.Jobs, planNewStripes(group.Documents), restriping), plan.IsRestriping || len(restriping) > 0
 	}
 	slices.SortStableFunc(plan.Jobs, func(left, right Job) int {
 		return cmp.Or(cmp.Compare(left.Kind, right.Kind), compareTrueFirst(left.IsUnbudgeted, right.IsUnbudgeted), cmp.Compare(left.spareCount, right.spareCount))

@@ -48,6 +48,8 @@ type leadership struct {
 	notifier   *notifier
 	repairer   *repairer
 	raiser     *formatRaiser
+	planner    *parityPlanner
+	detector   *absenceDetector
 }
 
 func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserver {
@@ -64,6 +66,8 @@ func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserv
 		notifier:      newNotifier(shared, s.restarts),
 		repairer:      newRepairer(shared, s.host, s.population, func() { s.replacementCount++ }),
 		raiser:        &formatRaiser{leaderContext: shared},
+		planner:       newParityPlanner(shared, newDeriver(shared, s.searchHistory)),
+		detector:      newAbsenceDetector(shared),
 	}
 	s.leaderships[shared.group] = l
 	if s.leadershipObserver != nil {
@@ -80,6 +84,8 @@ func (l *leadership) HandleTick() {
 	l.raiser.raiseFormat()
 	l.supervisor.superviseHolders()
 	l.notifier.notifyHolders()
+	l.detector.handleTick()
+	l.planner.handleTick()
 	l.events.expireEvents()
 }
 
@@ -90,6 +96,7 @@ func (l *leadership) HandleApplied(isConfigurationChange bool) {
 	}
 	l.checker.finishChecks()
 	l.supervisor.scheduleWipeNotices()
+	l.planner.handleApplied()
 }
 
 // HandleStepDown implements multiraft.LeaderObserver.
@@ -101,6 +108,7 @@ func (l *leadership) HandleStepDown(err *protocol.Error) {
 
 // executeRequest runs an authorized request, whose caller waits for timeout.
 func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Message, timeout time.Duration, reply replyFunc) {
+	l.detector.recordRequest(caller.ID)
 	// A survivor takes no new replica before its merge, and a small archive may have no other candidate.
 	_, isMerge := body.(*protocol.MergeSurvivor)
 	if voterCount := l.leader.GetGroupConfig().CountVoters(); voterCount < protocol.MinVoterCount && (!isMerge || l.repairer.recruiting.failureCount == 0) {
@@ -118,6 +126,14 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 		l.checkTransfer(caller.ID, request, reply)
 	case *protocol.GetPlacementHints:
 		reply(l.placer.getHints())
+	case *protocol.GetGroupStatus:
+		l.reader.answerConfirmed(reply, func() protocol.Message { return l.planner.completeStatus(l.reader.getGroupStatus(caller, request)) })
+	case *protocol.AwaitProtection:
+		l.reader.answerConfirmed(reply, func() protocol.Message { return l.planner.awaitProtection(request) })
+	case *protocol.ReportSources:
+		l.detector.reportHolders(caller, request.FailedHolders)
+		l.planner.reportWrongStripes(request.WrongStripes)
+		reply(&protocol.Done{})
 	case *protocol.GetEvents:
 		reply(l.events.getEvents(request.After))
 	default:
@@ -158,6 +174,7 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 		}
 		command = l.leader.GetLedger().GetRecovery().ExtendDelete(*request)
 	case *protocol.Commit:
+		l.detector.recordCommit(request.Transfer)
 		handleResult = func(result protocol.Message) { reply(l.checker.addCommitPoint(result)) }
 		if l.reader.deferCommit(caller, request, handleResult) {
 			return

@@ -63,8 +63,6 @@ func (r *reader) answerQuery(caller protocol.Caller, query protocol.Message, rep
 		r.answerConfirmed(reply, func() protocol.Message { return r.confirmColumns(caller.ID, request) })
 	case *protocol.ListRecords:
 		r.answerConfirmed(reply, func() protocol.Message { return r.leader.GetLedger().ListRecords(request) })
-	case *protocol.GetGroupStatus:
-		r.answerConfirmed(reply, func() protocol.Message { return r.getGroupStatus(caller, request) })
 	default:
 		reply(protocol.NewError(protocol.CodeInvalid, "%s is not a group request", protocol.GetMessageName(query)))
 	}

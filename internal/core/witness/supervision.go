@@ -69,15 +69,19 @@ func (s *supervisor) recordNoticeResult(holder protocol.PeerID, err error) {
 	}
 }
 
+func (c leaderContext) listResponsiveFollowers() []protocol.Member {
+	return slices.DeleteFunc(slices.Clone(c.leader.GetGroupConfig().Members), func(member protocol.Member) bool {
+		return member.IsLearner || member.Peer == c.reactor.Self || !c.leader.IsResponsive(member)
+	})
+}
+
 // forwardWipeNotices covers the holders that reach a majority, but not the leader. Their wipes stay unconfirmed.
 func (s *supervisor) forwardWipeNotices() {
 	holders, now := s.unresponsiveHolders, s.reactor.GetNow()
 	if len(holders) == 0 || now < s.nextForwardingTime {
 		return
 	}
-	followers := slices.DeleteFunc(slices.Clone(s.leader.GetGroupConfig().Members), func(member protocol.Member) bool {
-		return member.IsLearner || member.Peer == s.reactor.Self || !s.leader.IsResponsive(member)
-	})
+	followers := s.listResponsiveFollowers()
 	if len(followers) == 0 {
 		return
 	}
@@ -111,9 +115,13 @@ func (s *supervisor) sendDroppedWipeNotices() {
 	}
 }
 
+func (c leaderContext) getOwnCaller() protocol.Caller {
+	return protocol.Caller{ID: c.reactor.Self, Role: protocol.RolePeer}
+}
+
 // proposeOwnCommand proposes a command on the leader's own behalf. The leader repeats it later if it is lost.
 func (c leaderContext) proposeOwnCommand(command protocol.Command) {
-	c.leader.ProposeCommand(protocol.Caller{ID: c.reactor.Self, Role: protocol.RolePeer}, command, maxProposalCount, func(protocol.Message) {})
+	c.leader.ProposeCommand(c.getOwnCaller(), command, maxProposalCount, func(protocol.Message) {})
 }
 
 // scheduleWipeNotices notifies the former holder at once if the applied entry released a copy.

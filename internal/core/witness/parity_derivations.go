@@ -1,0 +1,290 @@
+package witness
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"custody/internal/core/placement"
+	"custody/internal/core/reactor"
+	"custody/internal/core/repairplan"
+	"custody/internal/core/timing"
+	"custody/internal/protocol"
+)
+
+const (
+	// maxDerivationCount bounds the derivations in flight for each repairplan.Admission. A few keep a slow encoder from delaying the rest.
+	maxDerivationCount = 4
+	// startTimeout allows for a new handshake on a slow link.
+	startTimeout = 5 * time.Second
+	// maxFailedEncoderCount encoders whose derivations have failed are asked last. It is below the size of a search's sample.
+	maxFailedEncoderCount = 8
+	// spaceFailureCount searches in a row show a lack of space, and not one full peer among busy ones.
+	spaceFailureCount = 2
+	// untilDerivationEnds defers the jobs of a running derivation.
+	untilDerivationEnds = reactor.Instant(math.MaxInt64)
+)
+
+// jobKey names what a job works on: an existing stripe, or one member of a new one, whose ID and other members differ in each attempt.
+type jobKey struct {
+	stripe   protocol.StripeID
+	document protocol.ObjectID
+}
+
+func listJobKeys(job repairplan.Job) (keys []jobKey) {
+	if job.Stripe != 0 {
+		return []jobKey{{stripe: job.Stripe}}
+	}
+	for _, member := range job.Documents {
+		keys = append(keys, jobKey{document: member.Copy.Object})
+	}
+	return keys
+}
+
+// deferral keeps a key out of the plans while its derivation runs, and after a failure.
+type deferral struct {
+	until        reactor.Instant
+	failureCount int
+}
+
+// lane is the state of the derivations with one Admission. Encoders may refuse one kind of work, which must not delay the others.
+type lane struct {
+	runningCount       int
+	searchFailureCount int // In a row.
+	nextStartAt        reactor.Instant
+}
+
+// derivation is one attempt, from the search for its encoder to the end of its transfer.
+type derivation struct {
+	repairplan.Derivation
+	admission repairplan.Admission
+	encoder   protocol.PeerID
+	plans     []protocol.StripePlan // One for each job.
+	transfer  protocol.TransferID
+}
+
+// deriver runs the jobs of the latest plan. The supervisor aborts a transfer that its encoder is not working on, also one of an earlier leader.
+type deriver struct {
+	leaderContext
+	history *placement.History
+
+	jobs           []repairplan.Job // Those that have not started.
+	pending        []*derivation    // Those with a transfer.
+	lanes          map[repairplan.Admission]*lane
+	deferrals      map[jobKey]deferral
+	nextRetryAt    reactor.Instant // The earliest end of a deferral that no plan has seen yet.
+	budget         repairplan.Budget
+	nextBudgetedAt reactor.Instant
+	failedEncoders []protocol.PeerID // The latest last.
+	lacksSpace     bool              // For the stripes of new documents.
+}
+
+func newDeriver(shared leaderContext, history *placement.History) *deriver {
+	return &deriver{leaderContext: shared, history: history, lanes: map[repairplan.Admission]*lane{}, deferrals: map[jobKey]deferral{}, nextRetryAt: untilDerivationEnds}
+}
+
+func (d *deriver) getRetryDelay(failureCount int) time.Duration {
+	return reactor.Backoff{Min: timing.TickInterval, Max: max(d.getPacedEpoch(), timing.TickInterval)}.GetDelay(failureCount - 1)
+}
+
+func (d *deriver) isDeferred(key jobKey) bool { return d.reactor.GetNow() < d.deferrals[key].until }
+
+func (d *deriver) hasDueRetry() bool { return d.reactor.GetNow() >= d.nextRetryAt }
+
+// forgetOldFailures precedes each plan. A key that no plan has used for compactionEpochCount epochs no longer needs its job.
+func (d *deriver) forgetOldFailures() {
+	now := d.reactor.GetNow()
+	d.nextRetryAt = untilDerivationEnds
+	maps.DeleteFunc(d.deferrals, func(_ jobKey, deferred deferral) bool {
+		if deferred.until > now {
+			d.nextRetryAt = min(d.nextRetryAt, deferred.until)
+		}
+		return now-compactionEpochCount*d.getPacedEpoch() > deferred.until
+	})
+}
+
+func (d *deriver) getLane(admission repairplan.Admission) *lane {
+	if d.lanes[admission] == nil {
+		d.lanes[admission] = &lane{}
+	}
+	return d.lanes[admission]
+}
+
+// replaceJobs drops the jobs of the previous plan that have not started.
+func (d *deriver) replaceJobs(jobs []repairplan.Job) {
+	d.jobs = jobs
+	if len(jobs) > 0 {
+		documentSize := d.leader.GetLedger().GetRecords().Summarize(false, 0, 0).ByteCount
+		d.budget = repairplan.NewBudget(d.getPacedEpoch(), documentSize, d.table.Peers.GetEligibleCount(), d.table.GetArchive().GroupCount)
+		d.startDerivations()
+	}
+}
+
+func (d *deriver) startDerivations() {
+	if len(d.jobs) == 0 || !d.runsParity() {
+		return
+	}
+	now := d.reactor.GetNow()
+	getSizeLimit := func(admission repairplan.Admission) int64 {
+		state := d.getLane(admission)
+		// Encoders that lack the space for a full derivation may have that for a smaller one.
+		sizeLimit := max(int64(protocol.MaxBatchSize)>>(2*state.searchFailureCount), 1)
+		switch {
+		case now < state.nextStartAt || state.runningCount >= d.reactor.ScaleConcurrency(maxDerivationCount):
+			return 0
+		case admission.IsUnbudgeted:
+			return sizeLimit
+		case now < d.nextBudgetedAt:
+			return 0
+		default:
+			return min(sizeLimit, d.budget.GetBurstSize())
+		}
+	}
+	for {
+		started := &derivation{}
+		started.Derivation, d.jobs = repairplan.TakeDerivation(d.jobs, getSizeLimit)
+		if len(started.Jobs) == 0 {
+			return
+		}
+		started.admission = started.Jobs[0].GetAdmission()
+		if !started.admission.IsUnbudgeted {
+			d.nextBudgetedAt = now + d.budget.GetPause(started.ReadSize)
+		}
+		d.findEncoder(started)
+	}
+}
+
+func (d *deriver) findEncoder(started *derivation) {
+	state := d.getLane(started.admission)
+	state.runningCount++
+	for _, job := range started.Jobs {
+		for _, key := range listJobKeys(job) {
+			d.deferrals[key] = deferral{untilDerivationEnds, d.deferrals[key].failureCount}
+		}
+	}
+	placement.FindReceiver(d.planSearch(started), func(encoder placement.Receiver) {
+		if encoder.ID == 0 {
+			state.searchFailureCount++
+			state.nextStartAt = d.reactor.GetNow() + d.reactor.AddJitter(d.getRetryDelay(state.searchFailureCount))
+		} else {
+			state.searchFailureCount, state.nextStartAt = 0, 0
+		}
+		if !started.admission.IsRepair {
+			d.lacksSpace = encoder.LacksSpace && state.searchFailureCount >= spaceFailureCount
+		}
+		if encoder.ID == 0 {
+			d.finishDerivation(started)
+		} else {
+			started.encoder = encoder.ID
+			d.prepareDerivation(started)
+		}
+	})
+}
+
+func (d *deriver) planSearch(started *derivation) (search placement.Search) {
+	search.Offer = protocol.Offer{
+		Group: d.group, Purpose: protocol.PurposeDerivation, Kind: protocol.KindParity, ObjectCount: started.OutputCount, ByteCount: started.OutputSize,
+	}
+	replacedHolders := map[protocol.PeerID]bool{}
+	if started.admission.RebuildsDocuments {
+		search.Offer.Kind = protocol.KindDocument
+		for _, job := range started.Jobs {
+			for _, rebuilt := range job.Documents {
+				replacedHolders[rebuilt.Holder] = true
+			}
+		}
+	}
+	search.Pool = placement.Pool{
+		Reactor: d.reactor, Table: d.table, Route: d.leader.GetGroupConfig(),
+		Describe: func(record protocol.PeerRecord) (placement.Candidate, bool) {
+			_, isMissing := d.getStripes().FindMissingHolder(record.ID)
+			return placement.Candidate{
+				FailureRank: 1 + slices.Index(d.failedEncoders, record.ID), IsOnlyHolder: isMissing || d.table.Peers.IsStopping(record.ID) || replacedHolders[record.ID], NeedsRelay: record.Reachability.IsOutboundOnly,
+			}, record.GetSupportedFormat() >= protocol.FormatVersioned
+		},
+	}
+	search.Scale = placement.Scale{Epoch: d.table.Orders.GetSettings().Epoch, TransferSize: started.OutputSize}
+	search.Candidates, search.History, search.ChoiceCount = search.DrawCandidates(), d.history, 1
+	return search
+}
+
+func (d *deriver) prepareDerivation(started *derivation) {
+	for _, job := range started.Jobs {
+		started.plans = append(started.plans, job.BuildStripePlan(d.reactor.Random))
+	}
+	command := &protocol.PrepareDerivation{Encoder: started.encoder, GroupCount: d.table.GetArchive().GroupCount, Stripes: started.plans}
+	limit := min(d.getPrepareLimit(), d.leader.GetLedger().GetTransfers().GetFreeTransferCount())
+	d.leader.ProposeCommand(d.getOwnCaller(), command, limit, func(result protocol.Message) {
+		prepared, isPrepared := result.(*protocol.Prepared)
+		if !isPrepared || !d.leader.GetLedger().IsPending(prepared.Transfer) {
+			placement.WithdrawOffer(d.reactor, started.encoder, d.group, started.OutputSize)
+			d.finishDerivation(started)
+			return
+		}
+		started.transfer, d.pending = prepared.Transfer, append(d.pending, started)
+		start := &protocol.StartDerivation{Group: d.group, Transfer: started.transfer}
+		reactor.Call(d.reactor, started.encoder, start, d.reactor.ScalePeerTimeout(started.encoder, startTimeout), func(_ *protocol.Done, err error) {
+			if err != nil && d.leader.GetLedger().IsPending(started.transfer) {
+				d.proposeOwnCommand(&protocol.Abort{Transfer: started.transfer})
+			}
+		})
+	})
+}
+
+func (d *deriver) handleApplied() {
+	d.pending = slices.DeleteFunc(d.pending, func(running *derivation) bool {
+		hasEnded := !d.leader.GetLedger().IsPending(running.transfer)
+		if hasEnded {
+			d.finishDerivation(running)
+		}
+		return hasEnded
+	})
+}
+
+// hasCommitted reports whether the ledger has an output of a transfer that has just ended.
+func (d *deriver) hasCommitted(id protocol.StripeID, transfer protocol.TransferID) bool {
+	if stripe := d.getStripes().FindStripe(id); stripe != nil {
+		for shard := range d.getStripes().IterateShards(stripe) {
+			if shard.Label.Transfer == transfer {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// finishDerivation defers each job that has failed, so that one bad source blocks no other job.
+func (d *deriver) finishDerivation(ended *derivation) {
+	hasSucceeded := false
+	for index, job := range ended.Jobs {
+		isCommitted := ended.transfer != 0 && d.hasCommitted(ended.plans[index].ID, ended.transfer)
+		hasSucceeded = hasSucceeded || isCommitted
+		for _, key := range listJobKeys(job) {
+			if isCommitted {
+				delete(d.deferrals, key)
+			} else {
+				d.deferJob(key, ended.transfer != 0)
+			}
+		}
+	}
+	if ended.transfer != 0 {
+		d.failedEncoders = slices.DeleteFunc(d.failedEncoders, func(encoder protocol.PeerID) bool { return encoder == ended.encoder })
+		if !hasSucceeded {
+			d.failedEncoders = append(d.failedEncoders[max(len(d.failedEncoders)+1-maxFailedEncoderCount, 0):], ended.encoder)
+		}
+	}
+	d.getLane(ended.admission).runningCount--
+	d.reactor.Defer(d.startDerivations)
+}
+
+// deferJob varies the delay after an encoder has failed, so that the members of a new stripe return to different plans, and part from a bad one.
+func (d *deriver) deferJob(key jobKey, hasReachedEncoder bool) {
+	failureCount := d.deferrals[key].failureCount + 1
+	delay := d.getRetryDelay(failureCount)
+	if hasReachedEncoder && failureCount > 1 {
+		delay = d.reactor.AddJitter(delay)
+	}
+	d.deferrals[key] = deferral{d.reactor.GetNow() + delay, failureCount}
+	d.nextRetryAt = min(d.nextRetryAt, d.deferrals[key].until)
+}

@@ -1,0 +1,308 @@
+package witness
+
+import (
+	"maps"
+	"time"
+
+	"custody/internal/core/ledger/records"
+	"custody/internal/core/ledger/stripes"
+	"custody/internal/core/reactor"
+	"custody/internal/core/repairplan"
+	"custody/internal/protocol"
+)
+
+const (
+	// maxPacedEpoch caps the epoch from which the delays of parity derive, because holders leave no more slowly if documents move less often.
+	maxPacedEpoch = 10 * time.Minute
+	// Stores have stopped once none has ended for 1/quietDivisor of an epoch.
+	quietDivisor = 10
+	// Stripes that waste space or have a deleted member are replaced every compactionEpochCount epochs. The budget covers
+	// all of a group's stripes within 7 more, so parity that depends on a deleted document is gone long before a day has passed.
+	compactionEpochCount = 6
+	// Every samplingEpochCount epochs one stripe in samplingDivisor is checked, which is each about once a month at a 10-minute epoch.
+	samplingEpochCount = 144
+	samplingDivisor    = 32
+	// blockedSlotLifetime is how long the parity that was computed for a refused write is kept. It covers the retries of that write.
+	blockedSlotLifetime = protocol.GracePeriod
+	// A plan takes about 1 µs for each stripe or document that it reads. The next one follows after planPausePerItem for each,
+	// or after hurriedPlanPausePerItem and at least minPlanPause if a client waits. That keeps planning below 1% and 10% of a core.
+	planPausePerItem        = 100 * time.Microsecond
+	hurriedPlanPausePerItem = 10 * time.Microsecond
+	minPlanPause            = 20 * time.Millisecond
+	// maxPlannedDocumentCount bounds the recent documents of one plan, and separately the backlog, which keeps its event short.
+	maxPlannedDocumentCount = 16 * protocol.MaxBatchCount
+	// maxRemovedStripeCount keeps the parity objects of one RemoveParity at about one batch, which the list of unconfirmed wipes can hold.
+	maxRemovedStripeCount = protocol.MaxBatchCount / protocol.SpareShardCount
+)
+
+// getPacedEpoch returns the unit of the delays of parity.
+func (c leaderContext) getPacedEpoch() time.Duration {
+	return min(c.table.Orders.GetSettings().Epoch, maxPacedEpoch)
+}
+
+func (c leaderContext) getStripes() *stripes.Table { return c.leader.GetLedger().GetStripes() }
+
+// blockedWrite has the members of one stripe whose delete or overwrite was refused.
+type blockedWrite struct {
+	slots     protocol.SlotSet
+	expiresAt reactor.Instant
+}
+
+// parityPlanner decides when to plan, gives package repairplan the state of the ledger, and passes the plan on.
+// It plans only after a change or while work is waiting, so an idle group costs a few comparisons at each tick.
+type parityPlanner struct {
+	leaderContext
+	deriver *deriver
+	timer   *reactor.Timer // Runs a plan that a client waits for.
+
+	plannedRevision  uint64 // Of the stripes, at the last plan.
+	plannedAt        reactor.Instant
+	plannedCount     int             // Of the stripes and documents that the last plan has read.
+	isPlanPending    bool            // The next plan may differ although the stripes have not changed.
+	lastEnabledAt    reactor.Instant // Of the setting, or the start of the term.
+	mayCreateStripes bool            // At the last plan.
+	isRemoving       bool            // A RemoveParity is unapplied.
+
+	backlogEnd    protocol.Position // Documents up to this version were stored before this leader could stripe them.
+	dueEnd        protocol.Position // Documents up to this version have waited long enough for further stores.
+	isHoldingBack bool              // The last plan had a document that was not due.
+	heldBackSince reactor.Instant
+	lastStoreEnd  protocol.Position
+	lastStoreAt   reactor.Instant
+	awaited       map[protocol.ObjectID]bool
+
+	isCompacting      bool
+	compactedAt       reactor.Instant
+	compactedRevision uint64
+	nextSampleAt      reactor.Instant
+
+	blocked map[protocol.StripeID]blockedWrite
+	wrong   map[protocol.StripeID]bool
+	sampled map[protocol.StripeID]protocol.Position // A parity object with a later version ends the sample.
+}
+
+func newParityPlanner(shared leaderContext, deriver *deriver) *parityPlanner {
+	now, epoch := shared.reactor.GetNow(), shared.getPacedEpoch()
+	p := &parityPlanner{
+		leaderContext: shared, deriver: deriver, isPlanPending: true, lastEnabledAt: now, backlogEnd: shared.leader.GetLedger().GetApplied(),
+		// Short terms must not postpone the periodic work for good, so the first compaction follows after one epoch.
+		compactedAt: now - (compactionEpochCount-1)*epoch,
+		blocked:     map[protocol.StripeID]blockedWrite{}, wrong: map[protocol.StripeID]bool{}, sampled: map[protocol.StripeID]protocol.Position{},
+		awaited: map[protocol.ObjectID]bool{},
+	}
+	p.timer = p.reactor.NewTimer(p.planWork)
+	p.getStripes().TakeBlockedSlots() // This replica has collected them as a follower.
+	return p
+}
+
+// runsParity reports whether the leader maintains stripes now.
+func (c leaderContext) runsParity() bool {
+	state := c.leader.GetLedger()
+	return !c.table.Orders.GetSettings().IsParityOff && state.GetFormat() >= protocol.FormatVersioned &&
+		c.leader.IsCurrent() && c.leader.HasAppliedEarlierTerms() && !state.GetRecovery().IsRunning()
+}
+
+func (p *parityPlanner) handleTick() {
+	now := p.reactor.GetNow()
+	if !p.table.Orders.GetSettings().IsParityOff {
+		p.lastEnabledAt = now
+	} else if now-p.lastEnabledAt >= p.getPacedEpoch() {
+		// A leader that has just returned from an absence may lack the order that has turned parity on again.
+		p.removeAllStripes()
+	}
+	if !p.runsParity() || !p.hasEnoughHolders() {
+		p.backlogEnd = p.leader.GetLedger().GetApplied()
+	}
+	if !p.runsParity() {
+		p.isPlanPending, p.deriver.jobs = true, nil
+		return
+	}
+	p.startPeriodicWork()
+	if p.isPlanOutdated() && now-p.plannedAt >= time.Duration(p.plannedCount)*planPausePerItem {
+		p.planWork()
+	}
+	p.deriver.startDerivations()
+}
+
+func (p *parityPlanner) isPlanOutdated() bool {
+	return p.isPlanPending || p.plannedRevision != p.getStripes().GetRevision() || p.deriver.hasDueRetry() || p.mayCreateStripes != p.hasEnoughHolders()
+}
+
+func (p *parityPlanner) startPeriodicWork() {
+	now, epoch := p.reactor.GetNow(), p.getPacedEpoch()
+	if now-p.compactedAt >= compactionEpochCount*epoch {
+		p.compactedAt = now
+		if p.compactedRevision != p.getStripes().GetRevision() && p.hasEnoughHolders() {
+			p.isCompacting, p.isPlanPending = true, true
+		}
+	}
+	if p.nextSampleAt == 0 { // The first of a term is at a random time, so that short terms have their share.
+		p.nextSampleAt = now + time.Duration(p.reactor.Random.Int64N(int64(samplingEpochCount*epoch)))
+	}
+	if now >= p.nextSampleAt {
+		p.nextSampleAt = now + samplingEpochCount*epoch
+		clear(p.sampled)
+		for stripe := range p.getStripes().IterateStripes(0) {
+			if p.reactor.Random.IntN(samplingDivisor) == 0 {
+				p.sampled[stripe.ID], p.isPlanPending = p.leader.GetLedger().GetApplied(), true
+			}
+		}
+	}
+}
+
+// handleApplied must not propose, because an entry is being applied.
+func (p *parityPlanner) handleApplied() {
+	now := p.reactor.GetNow()
+	if storeEnd := p.leader.GetLedger().GetTransfers().GetLastStoreEnd(); storeEnd != p.lastStoreEnd {
+		p.lastStoreEnd, p.lastStoreAt = storeEnd, now
+	}
+	p.collectBlockedWrites()
+	p.deriver.handleApplied()
+}
+
+func (p *parityPlanner) collectBlockedWrites() {
+	for id, slots := range p.getStripes().TakeBlockedSlots() {
+		p.blocked[id] = blockedWrite{p.blocked[id].slots | slots, p.reactor.GetNow() + blockedSlotLifetime}
+		p.hurryPlan()
+	}
+}
+
+func (p *parityPlanner) hurryPlan() {
+	pause := max(time.Duration(p.plannedCount)*hurriedPlanPausePerItem, minPlanPause)
+	p.timer.RunWithin(max(p.plannedAt+pause-p.reactor.GetNow(), 0))
+}
+
+func (p *parityPlanner) planWork() {
+	if !p.runsParity() {
+		return
+	}
+	now, table := p.reactor.GetNow(), p.getStripes()
+	p.timer.Stop()
+	p.deriver.forgetOldFailures()
+	maps.DeleteFunc(p.blocked, func(_ protocol.StripeID, write blockedWrite) bool { return now >= write.expiresAt })
+	maps.DeleteFunc(p.wrong, func(id protocol.StripeID, _ bool) bool { return table.FindStripe(id) == nil })
+	group := repairplan.Group{MayCreateStripes: p.hasEnoughHolders(), CompactsStripes: p.isCompacting, Stripes: p.listStripes(p.isCompacting)}
+	p.plannedRevision, p.plannedAt, p.plannedCount = table.GetRevision(), now, table.GetStripeCount()+table.GetUnstripedCount()
+	p.isPlanPending, p.mayCreateStripes = len(p.blocked) > 0, group.MayCreateStripes
+	if group.MayCreateStripes {
+		group.Documents = p.listNewDocuments()
+	}
+	plan := repairplan.PlanWork(group)
+	if p.isCompacting && !plan.IsRestriping {
+		p.isCompacting, p.compactedRevision = false, table.GetRevision()
+	}
+	p.removeParity(plan)
+	p.deriver.replaceJobs(plan.Jobs)
+}
+
+// listStripes omits the stripes whose cached health shows that they need nothing, unless includesComplete is set.
+func (p *parityPlanner) listStripes(includesComplete bool) (listed []repairplan.Stripe) {
+	for stripe := range p.getStripes().IterateStripes(0) {
+		_, isSampled := p.sampled[stripe.ID]
+		isComplete := stripe.GetMissingSlots() == 0 && stripe.AvailableMembers == stripe.Members && stripe.Members&stripe.Rows == 0
+		isReported := isSampled || p.wrong[stripe.ID] || p.blocked[stripe.ID].slots != 0
+		if stripe.IsEncoded && (includesComplete || !isComplete || isReported || p.getStripes().IsRemovable(stripe)) {
+			listed = append(listed, p.describeStripe(stripe))
+		}
+	}
+	return listed
+}
+
+var shardStates = map[stripes.Availability]repairplan.ShardState{
+	stripes.Available: repairplan.ShardAvailable, stripes.Missing: repairplan.ShardAbsent, stripes.Lost: repairplan.ShardLost,
+}
+
+func (p *parityPlanner) describeStripe(stripe *stripes.Stripe) repairplan.Stripe {
+	table := p.getStripes()
+	described := repairplan.Stripe{
+		ID: stripe.ID, Length: stripe.Length, ColumnCount: stripe.ColumnSlots.CountSlots(), UsedSlots: stripe.UsedSlots,
+		BlockedSlots: p.blocked[stripe.ID].slots, IsEstablished: stripe.IsEstablished, HasDeletedMember: stripe.FirstDeleteAt != 0, IsWrong: p.wrong[stripe.ID],
+		IsDeferred: table.HasDerivation(stripe) || p.deriver.isDeferred(jobKey{stripe: stripe.ID}),
+	}
+	isReplaced := true
+	for shard := range table.IterateShards(stripe) {
+		id, state := shard.Label.Object, shardStates[table.GetAvailability(shard)]
+		if id.IsParity() {
+			described.Rows[id.GetSlot()] = state
+			if protocol.Position(shard.Label.Version) > p.sampled[stripe.ID] {
+				delete(p.sampled, stripe.ID)
+			}
+			continue
+		}
+		member := repairplan.Member{Document: p.describeDocument(shard), State: state, IsPinned: shard.Handoff != 0, IsDeferred: p.deriver.isDeferred(jobKey{document: id})}
+		for newest := range table.IterateStripesOf(shard) {
+			member.HasSuccessor = newest != stripe
+			isReplaced = isReplaced && member.HasSuccessor && newest.IsEstablished
+			break
+		}
+		described.Members = append(described.Members, member)
+	}
+	_, described.IsSampled = p.sampled[stripe.ID]
+	// A stripe that was never established is begun anew if it cannot decode, unless it may yet be the only way to an unavailable member.
+	isAbandoned := !stripe.IsDecodable() && (stripe.AvailableMembers == stripe.Members || stripe.IsLost())
+	described.IsRemovable = table.IsRemovable(stripe) && (stripe.IsEstablished || isReplaced || isAbandoned)
+	return described
+}
+
+func (p *parityPlanner) describeDocument(source *records.Object) repairplan.Document {
+	return repairplan.Document{Copy: source.Label.GetRef(), Size: source.Label.Size, Holder: p.leader.GetLedger().GetRecords().GetHolder(source)}
+}
+
+// listNewDocuments holds documents back while stores keep arriving, for at most half an epoch, so that their stripes fill with similar sizes.
+func (p *parityPlanner) listNewDocuments() (listed []repairplan.NewDocument) {
+	now, epoch, table := p.reactor.GetNow(), p.getPacedEpoch(), p.getStripes()
+	if !p.isHoldingBack {
+		p.heldBackSince = now
+	}
+	if now-p.lastStoreAt >= epoch/quietDivisor || now-p.heldBackSince >= epoch/2 {
+		p.dueEnd = p.leader.GetLedger().GetApplied()
+	}
+	awaited, counts, isHeldBack := map[protocol.ObjectID]bool{}, map[bool]int{}, false
+	for source := range table.IterateUnstriped() {
+		id, version := source.Label.Object, protocol.Position(source.Label.Version)
+		isAwaited := p.awaited[id]
+		if isAwaited {
+			awaited[id] = true
+		}
+		isBacklog := version <= p.backlogEnd && !isAwaited
+		if counts[isBacklog] >= maxPlannedDocumentCount && !isAwaited || table.GetAvailability(source) != stripes.Available || p.deriver.isDeferred(jobKey{document: id}) {
+			continue
+		}
+		counts[isBacklog]++
+		document := repairplan.NewDocument{Document: p.describeDocument(source), IsBacklog: isBacklog, IsDue: isAwaited || isBacklog || version <= p.dueEnd}
+		listed, isHeldBack = append(listed, document), isHeldBack || !document.IsDue
+	}
+	p.awaited, p.isHoldingBack, p.isPlanPending = awaited, isHeldBack, p.isPlanPending || isHeldBack
+	return listed
+}
+
+// removeParity proposes the first part of the removals of plan.
+func (p *parityPlanner) removeParity(plan repairplan.Plan) {
+	table := p.getStripes()
+	command := &protocol.RemoveParity{Stripes: plan.RemovedStripes[:min(len(plan.RemovedStripes), maxRemovedStripeCount)]}
+	for _, row := range plan.SurplusRows {
+		if stripe := table.FindStripe(row.Stripe); len(command.Objects) < protocol.MaxBatchCount && table.IsSurplusRow(stripe, row.Slot) {
+			command.Objects = append(command.Objects, table.GetRow(stripe, row.Slot).Label.Object)
+		}
+	}
+	p.proposeRemoval(command)
+}
+
+func (p *parityPlanner) removeAllStripes() {
+	command := &protocol.RemoveParity{IsParityOff: true}
+	for stripe := range p.getStripes().IterateStripes(0) {
+		if len(command.Stripes) == maxRemovedStripeCount {
+			break
+		}
+		command.Stripes = append(command.Stripes, stripe.ID)
+	}
+	p.proposeRemoval(command)
+}
+
+func (p *parityPlanner) proposeRemoval(command *protocol.RemoveParity) {
+	if p.isRemoving || len(command.Stripes)+len(command.Objects) == 0 {
+		return
+	}
+	p.isRemoving = true
+	p.leader.ProposeCommand(p.getOwnCaller(), command, p.getPrepareLimit(), func(protocol.Message) { p.isRemoving, p.isPlanPending = false, true })
+}

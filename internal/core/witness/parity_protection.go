@@ -1,0 +1,75 @@
+package witness
+
+import (
+	"custody/internal/protocol"
+)
+
+// minHolderCount eligible peers outside a group are needed for a new stripe. A stripe survives 8 of its 16 shards, and so few holders
+// get them at random: the loss of one destroys 50% of its documents among two holders, 9% among three, and 2% among four.
+const minHolderCount = 4
+
+func (c leaderContext) hasEnoughHolders() bool {
+	holderCount := c.table.Peers.GetEligibleCount()
+	for _, member := range c.leader.GetGroupConfig().Members {
+		if c.table.Peers.IsEligible(member.Peer) {
+			holderCount--
+		}
+	}
+	return holderCount >= minHolderCount
+}
+
+func (p *parityPlanner) getObstacle() protocol.ParityObstacle {
+	switch {
+	case p.table.Orders.GetSettings().IsParityOff:
+		return protocol.ObstacleOff
+	case p.leader.GetLedger().GetFormat() < protocol.FormatVersioned:
+		return protocol.ObstacleFormat
+	case !p.hasEnoughHolders():
+		return protocol.ObstacleTooFewPeers
+	case p.deriver.lacksSpace && p.getStripes().GetUnstripedCount() > 0:
+		return protocol.ObstacleNoSpace
+	default:
+		return protocol.ObstacleNone
+	}
+}
+
+// completeStatus adds what only the planner knows.
+func (p *parityPlanner) completeStatus(status *protocol.GroupStatus) *protocol.GroupStatus {
+	status.Parity.Obstacle = p.getObstacle()
+	for _, stripe := range p.listStripes(false) {
+		if stripe.IsDegraded() {
+			status.Parity.DegradedStripeCount++
+		}
+	}
+	return status
+}
+
+// awaitProtection requires a confirmed ledger. It makes the pending versions due.
+func (p *parityPlanner) awaitProtection(query *protocol.AwaitProtection) protocol.Message {
+	if len(query.Versions) > protocol.MaxCopyRefCount {
+		return protocol.NewError(protocol.CodeInvalid, "the request names %d versions, expected at most %d", len(query.Versions), protocol.MaxCopyRefCount)
+	}
+	reply := &protocol.Protection{States: make([]protocol.ProtectionState, len(query.Versions)), Obstacle: p.getObstacle()}
+	for index, ref := range query.Versions {
+		if _, err := p.leader.GetLedger().GetRecord(ref.Object); err != nil && err.Code != protocol.CodeNotFound {
+			return err
+		}
+		reply.States[index] = p.getStripes().GetProtection(ref)
+		isUnstriped := reply.States[index] == protocol.ProtectionPending && p.leader.GetLedger().GetRecords().FindObject(ref.Object).Stripe == 0
+		if isUnstriped && !p.awaited[ref.Object] && p.runsParity() && p.hasEnoughHolders() {
+			p.awaited[ref.Object] = true
+			p.hurryPlan()
+		}
+	}
+	return reply
+}
+
+// reportWrongStripes has the stripes replaced. A false report costs only budget, since a stripe stays until a newer one protects its members.
+func (p *parityPlanner) reportWrongStripes(ids []protocol.StripeID) {
+	for _, id := range ids {
+		if p.getStripes().FindStripe(id) != nil && !p.wrong[id] {
+			p.wrong[id], p.isPlanPending = true, true
+			p.reactor.Logger.Warn("a stripe has decoded to a wrong digest, and will be replaced", "group", p.group, "stripe", id)
+		}
+	}
+}
