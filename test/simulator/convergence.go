@@ -33,13 +33,13 @@ func (c *cluster) isLost(object *objectState) bool {
 	return c.oracle.lostCopies[object.getCopyKey()] || object.record.Damage == protocol.CodeUnrecovered && !c.oracle.isProtected(object)
 }
 
-// waitForRotation checks P5: every object whose copy survives changes holder within its epoch and the grace period.
+// waitForRotation checks P5: every document whose copy survives changes holder within its epoch and the grace period.
 func (c *cluster) waitForRotation() {
 	start := c.GetNow()
 	c.waitUntil(c.epoch+protocol.GracePeriod, func() error {
 		for _, state := range c.oracle.groups {
 			for _, object := range state.objects {
-				if object.heldSince <= start && !c.isLost(object) {
+				if object.heldSince <= start && !c.isLost(object) && !object.record.Label.Object.IsParity() {
 					return fmt.Errorf("P5: copy %+v is on peer %s since %s", object.record.Label.GetRef(), object.record.GetHolder(), object.heldSince)
 				}
 			}

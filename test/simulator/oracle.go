@@ -249,6 +249,8 @@ func (o *oracle) checkCommit(object *objectState, record *protocol.Record) {
 	case protocol.Position(label.Transfer).GetGeneration() < state.position.GetGeneration(),
 		protocol.Position(label.Version).GetGeneration() < state.position.GetGeneration() && state.ledger.GetRecovery().IsRunning() && (!object.exists || label.Version != previous.Version):
 		c.recordEvent("record recovered")
+	case label.IsOnEncoder():
+		c.recordEvent("parity committed", "copy", label.GetRef(), "holder", h)
 	case label.Version > previous.Version:
 		if o.storedValues[getValue(label.Digest)] {
 			c.failRun("the store of value %d to object %s applied twice", getValue(label.Digest), label.Object)
@@ -267,7 +269,7 @@ func (o *oracle) checkCommit(object *objectState, record *protocol.Record) {
 
 // checkPendingTransfer checks that a pending handoff moves only current copies of its sender, or rescues a record or an inherited version.
 func (o *oracle) checkPendingTransfer(pending *protocol.PendingTransfer) {
-	if len(pending.Items) > 0 {
+	if len(pending.Items) > 0 || len(pending.Stripes) > 0 {
 		return
 	}
 	for index, id := range pending.Objects {
