@@ -22,8 +22,8 @@ const (
 	// Every samplingEpochCount epochs one stripe in samplingDivisor is checked, which is each about once a month at a 10-minute epoch.
 	samplingEpochCount = 144
 	samplingDivisor    = 32
-	// blockedSlotLifetime is how long the parity that was computed for a refused write is kept. It covers the retries of that write.
-	blockedSlotLifetime = protocol.GracePeriod
+	// blockedStripeLifetime is how long a refused write keeps its stripe urgent. It exceeds the pause between the retries of a client.
+	blockedStripeLifetime = 10 * time.Second
 	// A plan takes about 1 µs for each stripe or document that it reads. The next one follows after planPausePerItem for each,
 	// or after hurriedPlanPausePerItem and at least minPlanPause if a client waits. That keeps planning below 1% and 10% of a core.
 	planPausePerItem        = 100 * time.Microsecond
@@ -41,12 +41,6 @@ func (c leaderContext) getPacedEpoch() time.Duration {
 }
 
 func (c leaderContext) getStripes() *stripes.Table { return c.leader.GetLedger().GetStripes() }
-
-// blockedWrite has the members of one stripe whose delete or overwrite was refused.
-type blockedWrite struct {
-	slots     protocol.SlotSet
-	expiresAt reactor.Instant
-}
 
 // parityPlanner decides when to plan, gives package repairplan the state of the ledger, and passes the plan on.
 // It plans only after a change or while work is waiting, so an idle group costs a few comparisons at each tick.
@@ -76,7 +70,7 @@ type parityPlanner struct {
 	compactedRevision uint64
 	nextSampleAt      reactor.Instant
 
-	blocked map[protocol.StripeID]blockedWrite
+	blocked map[protocol.StripeID]reactor.Instant // The time of the last refused write.
 	wrong   map[protocol.StripeID]bool
 	sampled map[protocol.StripeID]protocol.Position // A parity object with a later version ends the sample.
 }
@@ -87,7 +81,7 @@ func newParityPlanner(shared leaderContext, deriver *deriver) *parityPlanner {
 		leaderContext: shared, deriver: deriver, isPlanPending: true, lastEnabledAt: now, backlogEnd: shared.leader.GetLedger().GetApplied(),
 		// Short terms must not postpone the periodic work for good, so the first compaction follows after one epoch.
 		compactedAt: now - (compactionEpochCount-1)*epoch,
-		blocked:     map[protocol.StripeID]blockedWrite{}, wrong: map[protocol.StripeID]bool{}, sampled: map[protocol.StripeID]protocol.Position{},
+		blocked:     map[protocol.StripeID]reactor.Instant{}, wrong: map[protocol.StripeID]bool{}, sampled: map[protocol.StripeID]protocol.Position{},
 		awaited: map[protocol.ObjectID]bool{},
 	}
 	p.timer = p.reactor.NewTimer(p.planWork)
@@ -99,7 +93,7 @@ func newParityPlanner(shared leaderContext, deriver *deriver) *parityPlanner {
 func (c leaderContext) runsParity() bool {
 	state := c.leader.GetLedger()
 	return !c.table.Orders.GetSettings().IsParityOff && state.GetFormat() >= protocol.FormatVersioned &&
-		c.leader.IsCurrent() && c.leader.HasAppliedEarlierTerms() && !state.GetRecovery().IsRunning()
+		c.leader.IsCurrent() && c.leader.HasAppliedEarlierTerms() && !state.GetRecovery().IsClosed()
 }
 
 func (p *parityPlanner) handleTick() {
@@ -156,15 +150,11 @@ func (p *parityPlanner) handleApplied() {
 	if storeEnd := p.leader.GetLedger().GetTransfers().GetLastStoreEnd(); storeEnd != p.lastStoreEnd {
 		p.lastStoreEnd, p.lastStoreAt = storeEnd, now
 	}
-	p.collectBlockedWrites()
-	p.deriver.handleApplied()
-}
-
-func (p *parityPlanner) collectBlockedWrites() {
-	for id, slots := range p.getStripes().TakeBlockedSlots() {
-		p.blocked[id] = blockedWrite{p.blocked[id].slots | slots, p.reactor.GetNow() + blockedSlotLifetime}
+	for id := range p.getStripes().TakeBlockedSlots() {
+		p.blocked[id] = now
 		p.hurryPlan()
 	}
+	p.deriver.handleApplied()
 }
 
 func (p *parityPlanner) hurryPlan() {
@@ -179,7 +169,9 @@ func (p *parityPlanner) planWork() {
 	now, table := p.reactor.GetNow(), p.getStripes()
 	p.timer.Stop()
 	p.deriver.forgetOldFailures()
-	maps.DeleteFunc(p.blocked, func(_ protocol.StripeID, write blockedWrite) bool { return now >= write.expiresAt })
+	maps.DeleteFunc(p.blocked, func(_ protocol.StripeID, refusedAt reactor.Instant) bool {
+		return now-refusedAt >= blockedStripeLifetime
+	})
 	maps.DeleteFunc(p.wrong, func(id protocol.StripeID, _ bool) bool { return table.FindStripe(id) == nil })
 	group := repairplan.Group{MayCreateStripes: p.hasEnoughHolders(), CompactsStripes: p.isCompacting, Stripes: p.listStripes(p.isCompacting)}
 	p.plannedRevision, p.plannedAt, p.plannedCount = table.GetRevision(), now, table.GetStripeCount()+table.GetUnstripedCount()
@@ -200,8 +192,7 @@ func (p *parityPlanner) listStripes(includesComplete bool) (listed []repairplan.
 	for stripe := range p.getStripes().IterateStripes(0) {
 		_, isSampled := p.sampled[stripe.ID]
 		isComplete := stripe.GetMissingSlots() == 0 && stripe.AvailableMembers == stripe.Members && stripe.Members&stripe.Rows == 0
-		isReported := isSampled || p.wrong[stripe.ID] || p.blocked[stripe.ID].slots != 0
-		if stripe.IsEncoded && (includesComplete || !isComplete || isReported || p.getStripes().IsRemovable(stripe)) {
+		if stripe.IsEncoded && (includesComplete || !isComplete || isSampled || p.wrong[stripe.ID] || p.getStripes().IsRemovable(stripe)) {
 			listed = append(listed, p.describeStripe(stripe))
 		}
 	}
@@ -216,7 +207,7 @@ func (p *parityPlanner) describeStripe(stripe *stripes.Stripe) repairplan.Stripe
 	table := p.getStripes()
 	described := repairplan.Stripe{
 		ID: stripe.ID, Length: stripe.Length, ColumnCount: stripe.ColumnSlots.CountSlots(), UsedSlots: stripe.UsedSlots,
-		BlockedSlots: p.blocked[stripe.ID].slots, IsEstablished: stripe.IsEstablished, HasDeletedMember: stripe.FirstDeleteAt != 0, IsWrong: p.wrong[stripe.ID],
+		IsEstablished: stripe.IsEstablished, HasDeletedMember: stripe.FirstDeleteAt != 0, IsWrong: p.wrong[stripe.ID],
 		IsDeferred: table.HasDerivation(stripe) || p.deriver.isDeferred(jobKey{stripe: stripe.ID}),
 	}
 	isReplaced := true
@@ -237,6 +228,7 @@ func (p *parityPlanner) describeStripe(stripe *stripes.Stripe) repairplan.Stripe
 		}
 		described.Members = append(described.Members, member)
 	}
+	_, described.BlocksWrite = p.blocked[stripe.ID]
 	_, described.IsSampled = p.sampled[stripe.ID]
 	// A stripe that was never established is begun anew if it cannot decode, unless it may yet be the only way to an unavailable member.
 	isAbandoned := !stripe.IsDecodable() && (stripe.AvailableMembers == stripe.Members || stripe.IsLost())
