@@ -78,18 +78,13 @@ type Revocation struct {
 func ListNamedPeers(reply Message) (peers []PeerID) {
 	switch reply := reply.(type) {
 	case *Location:
-		return []PeerID{reply.Holder}
+		return appendShardHolders([]PeerID{reply.Holder}, reply.StripeHints)
 	case *Prepared:
 		return []PeerID{reply.Receiver}
 	case *Record:
 		return []PeerID{reply.GetHolder()}
 	case *ObjectStripes:
-		peers = append(peers, reply.Record.GetHolder())
-		for _, stripe := range reply.Stripes {
-			for _, shard := range stripe.Shards {
-				peers = append(peers, shard.Holder)
-			}
-		}
+		return appendShardHolders([]PeerID{reply.Record.GetHolder()}, reply.Stripes)
 	case *ReplicaReport:
 		for index := range reply.Objects {
 			peers = append(peers, reply.Objects[index].Location.Holder)
@@ -97,6 +92,15 @@ func ListNamedPeers(reply Message) (peers []PeerID) {
 	case *RecordPage:
 		for index := range reply.Records {
 			peers = append(peers, reply.Records[index].GetHolder())
+		}
+	}
+	return peers
+}
+
+func appendShardHolders(peers []PeerID, stripes []StripeLayout) []PeerID {
+	for _, stripe := range stripes {
+		for _, shard := range stripe.Shards {
+			peers = append(peers, shard.Holder)
 		}
 	}
 	return peers

@@ -7,7 +7,7 @@ import (
 )
 
 // answerLocally returns the reply to a query that any witness may answer from its own replica, or nil if the leader must.
-func (s *Service) answerLocally(replica *multiraft.Replica, query protocol.Message) protocol.Message {
+func (s *Service) answerLocally(replica *multiraft.Replica, caller protocol.Caller, query protocol.Message) protocol.Message {
 	switch query := query.(type) {
 	case *protocol.ReadReplica:
 		return s.reportObjects(replica, query.Objects)
@@ -22,12 +22,28 @@ func (s *Service) answerLocally(replica *multiraft.Replica, query protocol.Messa
 		if conflict, isKnown := replica.FindLastConflict(query.Object); leader != s.reactor.Self && (conflict != 0 || !isKnown) {
 			return nil
 		}
-		location, _ := locateObject(getLedger(replica), query.Object)
-		location.IsHolderAbsent = s.table.Peers.IsAbsent(location.Holder) || s.table.Peers.IsRetired(location.Holder)
-		return &location
+		return s.locateWithHints(getLedger(replica), caller, query.Object)
 	default:
 		return nil
 	}
+}
+
+// locateWithHints answers from a state that no majority has confirmed, so the reply must have no key.
+func (s *Service) locateWithHints(state *ledger.Ledger, caller protocol.Caller, id protocol.ObjectID) *protocol.Location {
+	location, _ := locateObject(state, id)
+	_, isMissing := state.GetStripes().FindMissingHolder(location.Holder)
+	location.IsHolderAbsent = isMissing || s.table.Peers.IsAbsent(location.Holder) || s.table.Peers.IsRetired(location.Holder)
+	// A peer must not learn from one object where the other shards of its stripe are.
+	if location.IsStriped && (location.IsHolderAbsent || location.Damage != protocol.CodeOK) && protocol.Authorize(caller, &protocol.GetStripes{}) == nil {
+		location.StripeHints = state.GetStripes().ListLayouts(id)
+		for _, layout := range location.StripeHints {
+			markAbsentHolders(s.table.Peers, layout.Shards)
+			for index := range layout.Shards {
+				layout.Shards[index].Key = protocol.MemberKey{}
+			}
+		}
+	}
+	return &location
 }
 
 func (s *Service) reportObjects(replica *multiraft.Replica, objects []protocol.ObjectID) protocol.Message {
@@ -66,5 +82,6 @@ func locateObject(state *ledger.Ledger, id protocol.ObjectID) (protocol.Location
 		return protocol.Location{}, err
 	}
 	record, err := state.GetRecord(id)
-	return protocol.Location{Holder: record.GetHolder(), Copy: record.Label.GetRef(), Tag: record.Label.GetTag(), Damage: record.Damage}, err
+	isStriped := err == nil && state.GetRecords().FindObject(id).Stripe != 0
+	return protocol.Location{Holder: record.GetHolder(), Copy: record.Label.GetRef(), Tag: record.Label.GetTag(), Damage: record.Damage, IsStriped: isStriped}, err
 }

@@ -39,7 +39,7 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 		reply(denial)
 		return
 	}
-	if answer := s.answerLocally(replica, message.Body.Message); answer != nil {
+	if answer := s.answerLocally(replica, caller, message.Body.Message); answer != nil {
 		reply(answer)
 		return
 	}

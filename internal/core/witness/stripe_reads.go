@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"custody/internal/core/directory"
 	"custody/internal/core/ledger"
 	"custody/internal/protocol"
 )
@@ -18,7 +19,7 @@ func (r *reader) getStripes(id protocol.ObjectID) protocol.Message {
 	}
 	reply := &protocol.ObjectStripes{Record: record, Stripes: state.GetStripes().ListLayouts(id)}
 	for _, layout := range reply.Stripes {
-		r.markAbsentHolders(layout.Shards)
+		markAbsentHolders(r.table.Peers, layout.Shards)
 	}
 	return reply
 }
@@ -27,15 +28,15 @@ func (r *reader) getDerivation(encoder protocol.PeerID, transfer protocol.Transf
 	state := r.leader.GetLedger()
 	jobs, err := state.GetStripes().ListJobs(encoder, transfer)
 	for _, job := range jobs {
-		r.markAbsentHolders(job.Stripe.Shards)
+		markAbsentHolders(r.table.Peers, job.Stripe.Shards)
 	}
 	return selectReply(&protocol.Derivation{History: state.GetTimeline().GetTimelineID(protocol.Position(transfer)), Jobs: jobs}, err)
 }
 
 // markAbsentHolders adds what the directory knows before the ledger has marked those holders.
-func (r *reader) markAbsentHolders(shards []protocol.ShardLocation) {
+func markAbsentHolders(peers *directory.Peers, shards []protocol.ShardLocation) {
 	for index := range shards {
-		if shard := &shards[index]; r.table.Peers.IsAbsent(shard.Holder) || r.table.Peers.IsRetired(shard.Holder) {
+		if shard := &shards[index]; peers.IsAbsent(shard.Holder) || peers.IsRetired(shard.Holder) {
 			shard.IsUnavailable = true
 		}
 	}
