@@ -59,7 +59,9 @@ type deletionRun struct {
 	client   *Client
 	group    protocol.GroupID
 	deadline reactor.Instant
-	done     func(error) // Nil once the run has ended.
+	// withdrawalAt is the time until which a command that the group postpones is repeated.
+	withdrawalAt reactor.Instant
+	done         func(error) // Nil once the run has ended.
 	// ownsCommand is set if this run has created the command. The failure of any other is no answer to this run.
 	ownsCommand bool
 }
@@ -68,6 +70,10 @@ type deletionRun struct {
 // the object was not deleted and will not be. After done, d may be started again, which deletes the object unless d was applied.
 func (c *Client) StartDeletion(d *Deletion, timeout time.Duration, done func(error)) (cancel func()) {
 	r := &deletionRun{Deletion: d, client: c, group: c.getGroup(d.Object), deadline: c.reactor.GetNow() + timeout, done: done}
+	r.withdrawalAt = r.deadline
+	if c.usesParity() {
+		r.withdrawalAt -= min(timeout/resolutionRatio, maxResolutionTimeout)
+	}
 	switch {
 	case d.isApplied:
 		r.endRun(nil)
@@ -118,19 +124,47 @@ func (r *deletionRun) createCommand() {
 // sendCommand takes only an Outcome as final. The router may send the command to several witnesses,
 // so any error, even CodeDenied, may answer a repetition of a command that has committed.
 func (r *deletionRun) sendCommand() {
-	r.callGroup(r.command, func(reply protocol.Message, err error) {
+	deadline := r.withdrawalAt
+	if deadline <= r.client.reactor.GetNow() {
+		deadline = r.deadline
+	}
+	r.requestOutcome(r.command, deadline, func(outcome *protocol.Outcome, err error) {
+		switch code, hasTime := protocol.GetCode(err), deadline < r.deadline; {
+		case err == nil:
+			r.handleOutcome(outcome)
+		case code == protocol.CodeOutcomeUnknown && r.readVersion != 0:
+			r.renewCommand(err)
+		case code == protocol.CodeOverloaded && hasTime:
+			r.withdrawCommand(err)
+		case code == protocol.CodeNoMajority && hasTime:
+			r.withdrawalAt = 0
+			r.sendCommand()
+		default:
+			r.endRun(err)
+		}
+	})
+}
+
+// withdrawCommand ends the run with refusal. The group records no outcome for a delete that waits for parity, so a delayed
+// copy of the command could still apply. The same token with a precondition that never holds makes the group record a failure.
+func (r *deletionRun) withdrawCommand(refusal error) {
+	withdrawal := *r.command
+	withdrawal.Precondition = impossiblePrecondition
+	r.requestOutcome(&withdrawal, r.deadline, func(outcome *protocol.Outcome, err error) {
+		if err == nil {
+			r.recordOutcome(outcome)
+		}
+		r.endRun(refusal)
+	})
+}
+
+func (r *deletionRun) requestOutcome(command *protocol.Delete, deadline reactor.Instant, proceed func(*protocol.Outcome, error)) {
+	r.callGroupUntil(command, deadline, func(reply protocol.Message, err error) {
 		outcome, err := protocol.CastReply[*protocol.Outcome](reply, err)
 		if err == nil {
 			err = checkCodeCount(outcome.Codes, 1)
 		}
-		switch {
-		case err == nil:
-			r.handleOutcome(outcome)
-		case protocol.GetCode(err) == protocol.CodeOutcomeUnknown && r.readVersion != 0:
-			r.renewCommand(err)
-		default:
-			r.endRun(err)
-		}
+		proceed(outcome, err)
 	})
 }
 
@@ -158,23 +192,33 @@ func getRecordVersion(reply protocol.Message, err error) protocol.Version {
 	return 0
 }
 
-func (r *deletionRun) handleOutcome(outcome *protocol.Outcome) {
+func (r *deletionRun) recordOutcome(outcome *protocol.Outcome) {
 	code := outcome.Codes[0]
-	if r.isApplied = code == protocol.CodeOK || code == protocol.CodeNotFound && r.IgnoresAbsence; r.isApplied {
-		r.endRun(nil)
-		return
-	}
-	r.discardCommand(outcome)
-	if !r.ownsCommand || r.isKeyed() && outcome.IsRepeated {
-		r.readRecord()
-	} else {
-		r.endRun(newWriteError(code, r.Precondition))
+	r.isApplied = code == protocol.CodeOK || code == protocol.CodeNotFound && r.IgnoresAbsence
+	if !r.isApplied {
+		r.discardCommand(outcome)
 	}
 }
 
-// callGroup discards the reply if the run has been cancelled.
+func (r *deletionRun) handleOutcome(outcome *protocol.Outcome) {
+	r.recordOutcome(outcome)
+	switch {
+	case r.isApplied:
+		r.endRun(nil)
+	case !r.ownsCommand || r.isKeyed() && outcome.IsRepeated:
+		r.readRecord()
+	default:
+		r.endRun(newWriteError(outcome.Codes[0], r.Precondition))
+	}
+}
+
 func (r *deletionRun) callGroup(body protocol.Message, proceed func(protocol.Message, error)) {
-	routing.Call(r.client.router, r.group, body, r.deadline-r.client.reactor.GetNow(), func(reply protocol.Message, err error) {
+	r.callGroupUntil(body, r.deadline, proceed)
+}
+
+// callGroupUntil discards the reply if the run has been cancelled.
+func (r *deletionRun) callGroupUntil(body protocol.Message, deadline reactor.Instant, proceed func(protocol.Message, error)) {
+	routing.Call(r.client.router, r.group, body, deadline-r.client.reactor.GetNow(), func(reply protocol.Message, err error) {
 		if r.done != nil {
 			proceed(reply, err)
 		}

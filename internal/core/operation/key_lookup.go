@@ -7,12 +7,14 @@ import (
 	"custody/internal/protocol"
 )
 
+var impossiblePrecondition = protocol.Precondition{Condition: protocol.ConditionVersion, Version: math.MaxUint64}
+
 // FindKey passes to done the version that the key of item created. If that is zero and there is no error, the key was not
 // applied, and no transfer that was prepared before can apply it. Every error has CodeOutcomeUnknown.
 // since is the result of GetSince for the write in question, or nil to search only the keys that the group retains.
 func (c *Client) FindKey(item protocol.StoreItem, since *protocol.Position, done func(protocol.Version, error)) (cancel func()) {
 	// Preparing an item cancels the pending stores of its key, also if its own precondition can never hold.
-	item.Precondition = protocol.Precondition{Condition: protocol.ConditionVersion, Version: math.MaxUint64}
+	item.Precondition = impossiblePrecondition
 	w := &Write{item: item}
 	w.onEnd = func() {
 		version, err := w.GetResult()

@@ -134,7 +134,7 @@ func (w *Write) recordResult(outcome *protocol.Outcome, index int) {
 	if code == protocol.CodeOK {
 		w.version = version
 	}
-	if code != protocol.CodeSuperseded && code != protocol.CodeCorrupt {
+	if code != protocol.CodeSuperseded && code != protocol.CodeCorrupt && code != protocol.CodeOverloaded {
 		w.endWrite()
 	}
 }

@@ -25,17 +25,18 @@ var roundBackoff = reactor.Backoff{Min: 100 * time.Millisecond, Max: time.Second
 
 // groupCall is one request to a group. It asks the witnesses in rounds, until one answers or its deadline passes.
 type groupCall struct {
-	router     *Router
-	request    protocol.GroupRequest
-	deadline   reactor.Instant
-	roundCount int
-	timer      *reactor.Timer
-	callback   func(protocol.Message, error) // Nil once the call has finished.
-	tried      []protocol.PeerID             // Witnesses asked in this round.
-	inFlight   []protocol.PeerID
-	denied     []protocol.PeerID // Witnesses with which the TLS handshake failed.
-	leaderless []protocol.PeerID // Witnesses whose last response named no leader.
-	lastError  error
+	router       *Router
+	request      protocol.GroupRequest
+	deadline     reactor.Instant
+	roundCount   int
+	timer        *reactor.Timer
+	callback     func(protocol.Message, error) // Nil once the call has finished.
+	tried        []protocol.PeerID             // Witnesses asked in this round.
+	inFlight     []protocol.PeerID
+	denied       []protocol.PeerID // Witnesses with which the TLS handshake failed.
+	leaderless   []protocol.PeerID // Witnesses whose last response named no leader.
+	lastError    error
+	overloadedAt reactor.Instant // Of the latest refusal with CodeOverloaded.
 	// isLeaderless is set once a witness has answered that it has no leader.
 	isLeaderless bool
 	heldBy       protocol.PeerID // The witness that may hold the request until it knows a leader.
@@ -50,11 +51,7 @@ func (c *groupCall) sendNext() {
 	r := c.router.reactor
 	remaining := c.deadline - r.GetNow()
 	if remaining <= 0 {
-		err := protocol.NewError(protocol.CodeNoMajority, "group %d has no reachable witness majority", c.request.Group)
-		if c.lastError != nil {
-			err.Message += ": " + c.lastError.Error()
-		}
-		c.finishCall(nil, err)
+		c.finishCall(nil, c.describeTimeout())
 		return
 	}
 	target := c.chooseTarget()
@@ -81,6 +78,19 @@ func (c *groupCall) sendNext() {
 	inFlightCount := len(c.inFlight) + 1
 	c.timer.Reset(min(r.ScalePeerTimeout(target, hedgeDelay)*time.Duration(inFlightCount), max(hedgeDelay*time.Duration(inFlightCount), remaining/2), remaining))
 	c.askPeer(target, false)
+}
+
+// describeTimeout gives a client the refusal of a group that was still answering at the deadline, because that names the cause.
+func (c *groupCall) describeTimeout() error {
+	r := c.router.reactor
+	if c.router.viewer != nil && protocol.GetCode(c.lastError) == protocol.CodeOverloaded && r.GetNow()-c.overloadedAt < r.ScaleTimeout(roundBackoff.Max+hedgeDelay) {
+		return c.lastError
+	}
+	err := protocol.NewError(protocol.CodeNoMajority, "group %d has no reachable witness majority", c.request.Group)
+	if c.lastError != nil {
+		err.Message += ": " + c.lastError.Error()
+	}
+	return err
 }
 
 // measureAnotherWitness lets a client find the nearest witness within its first few lookups in a group.
@@ -250,7 +260,7 @@ func (c *groupCall) handleResponse(target protocol.PeerID, response *protocol.Gr
 		c.finishCall(response.Body.Message, nil)
 	case protocol.CodeOverloaded:
 		// Every witness would forward to the same leader, so wait instead of asking the next.
-		c.lastError, c.tried = err, c.tried[:0]
+		c.lastError, c.overloadedAt, c.tried = err, r.GetNow(), c.tried[:0]
 		c.roundCount++
 		c.timer.Reset(min(r.AddJitter(r.ScaleTimeout(roundBackoff.GetDelay(c.roundCount))), c.deadline-r.GetNow()))
 	case protocol.CodeUnreachable, protocol.CodeNoMajority, protocol.CodeNotWitness:
