@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"custody/internal/core/operation"
+	"custody/internal/protocol"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 
 // BulkWriter stores many documents in few transfers, and keeps at most 128 MiB of them.
 // A document above 64 MiB counts as 64 MiB, and so does one above 1 MiB of unknown size while it is read.
-// It collects a batch for each witness group. Batches are fullest, and the writer fastest,
+// It collects a batch for each witness group and, with parity, each of its 16 placement classes. Batches are fullest, and the writer fastest,
 // if names arrive in the order of Client.GetGroup. It is safe for concurrent use, and
 // each caller encrypts its own document, so use several goroutines.
 type BulkWriter struct {
@@ -34,9 +35,11 @@ type BulkWriter struct {
 	capacity  *semaphore.Weighted
 	window    *transferWindow
 	transfers sync.WaitGroup
+	// usesParity is fixed for the life of the writer.
+	usesParity bool
 
 	mutex       sync.Mutex
-	pending     map[GroupID]*bulkBatch
+	pending     map[operation.BatchKey]*bulkBatch
 	pendingSize int64
 }
 
@@ -58,7 +61,7 @@ func (b *bulkBatch) getSize() int64 { return b.GetByteCount() + int64(len(b.writ
 func (c *Client) NewBulkWriter(ctx context.Context) *BulkWriter {
 	return &BulkWriter{
 		client: c, ctx: ctx, capacity: semaphore.NewWeighted(maxBulkSize), window: newTransferWindow(minWindowSize, minQueuedDuration),
-		pending: map[GroupID]*bulkBatch{},
+		usesParity: c.UsesParity(), pending: map[operation.BatchKey]*bulkBatch{},
 	}
 }
 
@@ -134,11 +137,13 @@ func (r *thresholdReader) Read(buffer []byte) (int, error) {
 
 // FlushGroup starts to store the pending documents of a group. Call it after the last Put for that group.
 func (b *BulkWriter) FlushGroup(group GroupID) {
-	b.mutex.Lock()
-	ready := b.takeBatch(group)
-	b.mutex.Unlock()
-	if ready != nil {
-		b.startTransfer(ready)
+	for class := range protocol.Slot(protocol.SlotCount) {
+		b.mutex.Lock()
+		ready := b.takeBatch(operation.BatchKey{Group: group, Class: class})
+		b.mutex.Unlock()
+		if ready != nil {
+			b.startTransfer(ready)
+		}
 	}
 }
 
@@ -155,20 +160,20 @@ func (b *BulkWriter) Flush() {
 func (b *BulkWriter) addWrite(added bulkWrite) (ready []*bulkBatch) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	group := added.object.group
-	current := b.pending[group]
+	key := operation.NewBatchKey(added.object.id, b.client.groupCount, b.usesParity)
+	current := b.pending[key]
 	if current != nil && !current.TryAdd(added.state) {
-		ready, current = append(ready, b.takeBatch(group)), nil
+		ready, current = append(ready, b.takeBatch(key)), nil
 	}
 	if current == nil {
 		current = &bulkBatch{}
 		current.TryAdd(added.state)
-		b.pending[group] = current
+		b.pending[key] = current
 	}
 	current.writes = append(current.writes, added)
 	b.pendingSize += added.object.item.Size + writeOverhead
 	if current.IsFull() {
-		ready = append(ready, b.takeBatch(group))
+		ready = append(ready, b.takeBatch(key))
 	}
 	for b.pendingSize > maxBulkPendingSize {
 		ready = append(ready, b.takeBatch(b.findLargestBatch()))
@@ -176,21 +181,21 @@ func (b *BulkWriter) addWrite(added bulkWrite) (ready []*bulkBatch) {
 	return ready
 }
 
-func (b *BulkWriter) findLargestBatch() (largest GroupID) {
+func (b *BulkWriter) findLargestBatch() (largest operation.BatchKey) {
 	var largestSize int64
-	for group, candidate := range b.pending {
+	for key, candidate := range b.pending {
 		if size := candidate.getSize(); size > largestSize {
-			largest, largestSize = group, size
+			largest, largestSize = key, size
 		}
 	}
 	return largest
 }
 
-// takeBatch removes the pending batch of a group. It returns nil if there is none.
-func (b *BulkWriter) takeBatch(group GroupID) *bulkBatch {
-	taken := b.pending[group]
+// takeBatch removes the pending batch of a key. It returns nil if there is none.
+func (b *BulkWriter) takeBatch(key operation.BatchKey) *bulkBatch {
+	taken := b.pending[key]
 	if taken != nil {
-		delete(b.pending, group)
+		delete(b.pending, key)
 		b.pendingSize -= taken.getSize()
 	}
 	return taken

@@ -84,30 +84,42 @@ func (k *CopyChecker) recordLinkError(err error) {
 }
 
 // CheckRecords completes the Damage of records from StatRecord or ListOptions.RecordsOnly. Damage stays CodeOK only
-// if the holder has decrypted the start of the copy, or if the document was replaced, deleted or repeatedly handed off meanwhile.
-func (k *CopyChecker) CheckRecords(records []*Record) { k.checkRecords(records, maxCheckedHolderCount) }
+// if the holder has decrypted the start of the copy, if enough holders of its shards have done so with theirs,
+// or if the document was replaced, deleted or repeatedly handed off meanwhile.
+func (k *CopyChecker) CheckRecords(records []*Record) {
+	for _, record := range records {
+		record.Damage, record.CopyDamage = cmp.Or(record.Damage, record.CopyDamage), CodeOK
+	}
+	k.checkRecords(records, maxCheckedHolderCount)
+	k.checkStripes(records)
+}
 
-func (k *CopyChecker) checkRecords(records []*Record, holderCount int) {
-	records = slices.DeleteFunc(slices.Clone(records), func(record *Record) bool { return record.Damage != CodeOK })
+// askHolders sets the Damage of the records whose holder does not confirm the copy.
+func (k *CopyChecker) askHolders(records []*Record) {
 	for chunk := range slices.Chunk(records, protocol.MaxCopyRefCount) {
 		k.addHolders(chunk)
 	}
 	var pending sync.WaitGroup
 	k.enqueueChecks(records, &pending)
 	pending.Wait()
+}
+
+func (k *CopyChecker) checkRecords(records []*Record, holderCount int) {
+	records = slices.DeleteFunc(slices.Clone(records), func(record *Record) bool { return record.Damage != CodeOK })
+	k.askHolders(records)
 	successors := k.confirmDamage(records)
 	if len(successors) > 0 && holderCount > 1 {
 		k.checkRecords(slices.Collect(maps.Values(successors)), holderCount-1)
 	}
 	for record, successor := range successors {
-		record.Damage = successor.Damage
+		record.Damage, record.isDecodable = successor.Damage, successor.isDecodable
 	}
 }
 
 // FindLoss returns an error that satisfies IsLoss if the witnesses know that a document is lost. It asks no holder,
 // and returns nil if it cannot tell. Use it to find out whether a read that failed with CodeHolderUnreachable can ever succeed.
 func (c *Client) FindLoss(ctx context.Context, name string) (loss error) {
-	if record, err := c.StatRecord(ctx, name); err == nil {
+	if record, err := c.StatRecord(ctx, name); err == nil && !record.isDecodable {
 		record.Damage = cmp.Or(record.Damage, c.newRecordChecker(ctx, &record).findHolderDamage(&record))
 		loss = record.CheckDamage()
 	}
@@ -287,6 +299,7 @@ func (k *CopyChecker) confirmDamage(records []*Record) map[*Record]*Record {
 			query := &protocol.GetRecord{Object: record.ObjectID}
 			current, err := callGroupInTurn[*protocol.Record](k.ctx, k.client, fanout.QueueGroups, record.Group, query, k.client.options.Timeout)
 			k.recordLinkError(err)
+			record.isDecodable = err == nil && current.IsDecodable
 			switch {
 			case GetCode(err) == CodeNotFound:
 				record.Damage = CodeOK

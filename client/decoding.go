@@ -69,8 +69,9 @@ func (c *Client) openDecodedBody(decoding *operation.Decoding) (io.ReadCloser, e
 	var err error
 	body.Reader, err = parity.NewMemberReader(parity.NewStripe(decoding.Stripe), decoding.Label.Object.GetSlot(), sources, decoding.Offset, decoding.Length)
 	if err != nil {
+		_ = body.Close()
 		// The code of the cause would blame the caller's arguments.
-		return body, classifyError(CodeInternal, err, "the group has reported an invalid stripe %s", decoding.Stripe.ID)
+		return nil, classifyError(CodeInternal, err, "the group has reported an invalid stripe %s", decoding.Stripe.ID)
 	}
 	return body, nil
 }

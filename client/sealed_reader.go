@@ -184,7 +184,7 @@ func (r *sealedReader) RequestCopy(peer PeerID, request *protocol.ReadRequest, d
 func (r *sealedReader) RequestColumn(peer PeerID, request *protocol.ColumnRequest, done func(*protocol.ColumnHeader, error)) operation.Exchange {
 	return r.client.startColumnExchange(r.ctx, peer, request, func(header *protocol.ColumnHeader, err error) {
 		if err != nil && r.ctx.Err() != nil {
-			r.read.Cancel() // The peer is not at fault.
+			err = protocol.NewError(CodeInvalid, "the read has ended") // The peer is not at fault, and no other request can succeed.
 		}
 		done(header, err)
 	})

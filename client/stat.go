@@ -9,6 +9,7 @@ import (
 )
 
 // Stat returns the majority-confirmed record of a document, and asks the holder about its copy.
+// If that fails, it asks the holders of the shards.
 // A document that cannot be read is no error: its record has a Damage. It is an error if ctx ends, or the link fails, before the holder's state is known.
 func (c *Client) Stat(ctx context.Context, name string) (Record, error) {
 	record, err := c.StatRecord(ctx, name)
@@ -81,7 +82,7 @@ func (c *Client) statTarget(ctx context.Context, object target) (Record, error) 
 func (c *Client) openRecord(name string, record *protocol.Record) (Record, error) {
 	label := record.Label
 	attributes, err := c.keys.OpenAttributes(label.Object, record.Attributes)
-	return Record{
+	opened := Record{
 		Info:       Info{Name: name, ObjectID: label.Object, Version: label.Version, Attributes: attributes},
 		Group:      label.Object.GetGroup(c.groupCount),
 		Epoch:      record.Epoch,
@@ -89,5 +90,12 @@ func (c *Client) openRecord(name string, record *protocol.Record) (Record, error
 		TransferID: label.Transfer,
 		HeldSince:  record.HeldSince.GetTime(),
 		Damage:     record.Damage,
-	}, err
+
+		IsProtected: record.IsProtected,
+		isDecodable: record.IsDecodable,
+	}
+	if record.IsDecodable {
+		opened.markDecodable()
+	}
+	return opened, err
 }

@@ -42,9 +42,15 @@ type Record struct {
 	Holder     PeerID
 	TransferID TransferID
 	HeldSince  time.Time // The last change of holder.
-	// Damage is CodeOK, or the reason why the document cannot be read: CodeMissing, CodeCorrupt, CodeHolderRevoked,
-	// CodeUnrecovered, or CodeHolderUnreachable if the holder has not confirmed its copy.
+	// Damage is CodeOK, or the reason why the document can be neither read nor decoded: CodeMissing, CodeCorrupt,
+	// CodeHolderRevoked, CodeUnrecovered, or CodeHolderUnreachable if the holder has not confirmed its copy.
 	Damage Code
+	// CopyDamage is the Damage that the document would have without parity, if reads decode it. It is otherwise CodeOK.
+	CopyDamage Code
+	// IsProtected means that parity lets this version outlive its holder.
+	IsProtected bool
+
+	isDecodable bool // The group knows of enough shards. Their holders have not been asked.
 }
 
 // CodeHolderRevoked is the Damage of a document whose holder was revoked or has left.
@@ -72,8 +78,14 @@ func (r Record) CheckDamage() error {
 	default:
 		format = "holder %s has not confirmed its copy"
 	}
+	if r.IsProtected && r.Damage != CodeUnrecovered {
+		format += ", and too few shards of its stripe are available to decode it"
+	}
 	return wrapError("check", r.Name, protocol.NewError(r.Damage, format, r.Holder))
 }
+
+// markDecodable records that Damage concerns only the copy.
+func (r *Record) markDecodable() { r.Damage, r.CopyDamage = CodeOK, r.Damage }
 
 func (r Record) getCopyRef() protocol.CopyRef {
 	return protocol.CopyRef{Object: r.ObjectID, Transfer: r.TransferID, Version: r.Version}

@@ -20,6 +20,8 @@ A file whose contents the archive already has is skipped, so run the command aga
 A document with other contents is left as it is, and the exit code is 1, unless --overwrite is given.
 One whose holder does not answer counts as unreadable, and the exit code is 4.
 Each file that fails is listed on stderr, and the exit code is then not 0.
+The command then waits until parity protects every document, and stores again those that were lost meanwhile.
+If the archive cannot add parity, the command prints a warning and succeeds.
 
 To repair lost documents, pass --repair-only. Without it, the command also stores every document again that was deleted.`,
 		Example: "  custody import ./scans letters/1921",
@@ -40,6 +42,7 @@ To repair lost documents, pass --repair-only. Without it, the command also store
 		},
 	}
 	command.Flags().BoolVar(&options.Force, "force", false, "store every file, which replaces copies on unreachable peers; implies --overwrite")
+	command.Flags().BoolVar(&options.NoWait, "no-wait", false, "return once the documents are stored, before parity protects them")
 	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace documents that have other contents; they keep their content type and metadata")
 	command.Flags().BoolVar(&options.RepairOnly, "repair-only", false, "store only the files whose documents are lost; --force then adds only those that are unrecovered or on unreachable peers")
 	command.Flags().BoolVar(&options.SkipLinks, "skip-links", false, skipLinksHelp)

@@ -19,6 +19,9 @@ import (
 	"custody/internal/protocol"
 )
 
+// errorUnprotected means that a store has succeeded, and the wait for its parity has not.
+const errorUnprotected errorCode = "unprotected"
+
 func newPutCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "put NAME FILE",
@@ -26,6 +29,7 @@ func newPutCommand(app *application) *cobra.Command {
 		Long: `Store FILE, or stdin if FILE is -, under NAME, which is bucket/key. A document may have up to 256 MiB.
 If NAME ends in / or /., the name of FILE is appended, as cp does.
 The command returns once the document is durable on its first holder and recorded by a majority of its witnesses.
+Parity protects it against the loss of that holder a little later; --wait-protected waits for that too.
 It replaces the only copy of an existing document. Empty contents, as from a failed pipeline, do so only with --force.`,
 		Example: "  custody put letters/1921/june.pdf june.pdf",
 		Args:    cobra.ExactArgs(2),
@@ -33,14 +37,15 @@ It replaces the only copy of an existing document. Empty contents, as from a fai
 	getPrecondition := addPreconditionFlag(command)
 	contentType := command.Flags().String("content-type", "", "media `type` that S3 clients receive with the document")
 	isForced := command.Flags().Bool("force", false, "let empty contents replace a document that is not empty")
+	awaitsProtection := command.Flags().Bool("wait-protected", false, "return only once parity protects the document, and fail if it cannot")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options := client.PutOptions{Precondition: getPrecondition(), ContentType: *contentType}
-		return runPut(command.Context(), app, arguments[0], arguments[1], options, *isForced)
+		return runPut(command.Context(), app, arguments[0], arguments[1], options, *isForced, *awaitsProtection)
 	}
 	return command
 }
 
-func runPut(ctx context.Context, app *application, name, path string, options client.PutOptions, isForced bool) error {
+func runPut(ctx context.Context, app *application, name, path string, options client.PutOptions, isForced, awaitsProtection bool) error {
 	name = appendFileName(name, path)
 	source, checkSource, err := app.openDocument(ctx, name, path)
 	if err != nil {
@@ -70,7 +75,14 @@ func runPut(ctx context.Context, app *application, name, path string, options cl
 		if err != nil {
 			return err
 		}
-		return app.printResult(newVersionReport(info), "Stored %s (%s) as version %d.", name, units.Size(info.Size), info.Version)
+		if err := app.printResult(newVersionReport(info), "Stored %s (%s) as version %d.", name, units.Size(info.Size), info.Version); err != nil || !awaitsProtection {
+			return err
+		}
+		if err := archive.AwaitProtection(ctx, info); err != nil {
+			// The exit code of a refusal would claim that nothing has changed.
+			return newExitError(exitFailure, errorUnprotected, "%q is stored, but unprotected: %v", name, errors.Unwrap(err))
+		}
+		return nil
 	})
 }
 

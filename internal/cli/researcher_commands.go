@@ -112,16 +112,21 @@ type recordReport struct {
 	ContentType string            `json:"content_type,omitempty"`
 	Metadata    map[string]string `json:"metadata,omitempty" table:"-"`
 	Damage      string            `json:"damage,omitempty"`
+	CopyDamage  string            `json:"copy_damage,omitempty"` // Why reads decode the document.
+	IsProtected bool              `json:"is_protected"`
 }
 
 func newRecordReport(record client.Record) recordReport {
 	report := recordReport{
 		versionReport: newVersionReport(record.Info),
 		Epoch:         record.Epoch, Holder: record.Holder, TransferID: record.TransferID, HeldSince: record.HeldSince, Group: record.Group,
-		ModifiedAt: record.ModifiedAt, ETag: record.GetETag(), ContentType: record.ContentType, Metadata: record.Metadata,
+		ModifiedAt: record.ModifiedAt, ETag: record.GetETag(), ContentType: record.ContentType, Metadata: record.Metadata, IsProtected: record.IsProtected,
 	}
 	if record.Damage != client.CodeOK {
 		report.Damage = record.Damage.String()
+	}
+	if record.CopyDamage != client.CodeOK {
+		report.CopyDamage = record.CopyDamage.String()
 	}
 	return report
 }

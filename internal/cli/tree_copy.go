@@ -26,6 +26,7 @@ type treeReport struct {
 	SkippedCount     int64 `json:"skipped_count"` // Only with --repair-only.
 	FailedCount      int64 `json:"failed_count"`
 	ByteCount        int64 `json:"byte_count"`
+	UnprotectedCount int64 `json:"unprotected_count,omitempty"` // Only if an import has waited in vain.
 }
 
 // fileFailure is the JSON form of one file's failure.
@@ -39,7 +40,7 @@ func (a *application) newCopyPrinter(verb string) func(filetree.Summary) error {
 	return func(summary filetree.Summary) error {
 		counts := summary.Counts
 		report := treeReport{
-			FileCount: summary.FoundCount - counts[filetree.OutcomeSkippedLink], ByteCount: summary.ByteCount,
+			FileCount: summary.FoundCount - counts[filetree.OutcomeSkippedLink], ByteCount: summary.ByteCount, UnprotectedCount: summary.UnprotectedCount,
 			CopiedCount: counts[filetree.OutcomeCopied], UnchangedCount: counts[filetree.OutcomeUnchanged],
 			ConflictCount: counts[filetree.OutcomeDifferent], UnreadableCount: counts[filetree.OutcomeUnreadable],
 			SkippedLinkCount: counts[filetree.OutcomeSkippedLink], SkippedCount: counts[filetree.OutcomeSkipped], FailedCount: counts[filetree.OutcomeFailed],
@@ -138,6 +139,9 @@ func (j *treeJob) runJob(ctx context.Context, processTree func(context.Context, 
 func (j *treeJob) getProgress() progressState {
 	summary := j.tracker.GetSummary()
 	count := summary.GetProcessedCount()
+	if waiting := summary.UnprotectedCount; waiting > 0 {
+		return progressState{count - waiting, count, fmt.Sprintf("%d of %d files await their parity", waiting, count)}
+	}
 	return progressState{count, summary.FoundCount, fmt.Sprintf("%d of %d files, %s", count, summary.FoundCount, units.Size(summary.ByteCount))}
 }
 

@@ -15,13 +15,28 @@ const (
 	maxBatchCommandSize = 96 << 10
 	// maxQueuedObjectSize is the size in bytes above which an object would delay the others of its transfer.
 	maxQueuedObjectSize = 1 << 20
-	// maxQueueDelay bounds the time for which a write waits for the preparation of an earlier transfer of its group.
+	// maxQueueDelay bounds the time for which a write waits for the preparation of an earlier transfer of its BatchKey.
 	maxQueueDelay = 50 * time.Millisecond
 	// maxPreparationDelay is the resolution of an HTTP date. A write that is prepared later gets a new time, once.
 	maxPreparationDelay = time.Second
 )
 
-// Batch is a set of writes of distinct objects in one group that fits in one transfer.
+// BatchKey is what the objects of one Batch have in common.
+type BatchKey struct {
+	Group protocol.GroupID
+	Class protocol.Slot // Zero in an archive without parity.
+}
+
+// NewBatchKey keeps the placement classes apart if usesParity is set, because the members of a stripe must not share their first holder.
+func NewBatchKey(object protocol.ObjectID, groupCount int, usesParity bool) BatchKey {
+	key := BatchKey{Group: object.GetGroup(groupCount)}
+	if usesParity {
+		key.Class = object.GetSlot()
+	}
+	return key
+}
+
+// Batch is a set of writes of distinct objects with one BatchKey that fits in one transfer.
 // The zero value is empty. It may be filled on any goroutine.
 type Batch struct {
 	writes      []*Write
@@ -53,33 +68,33 @@ func (b *Batch) IsFull() bool {
 // GetByteCount returns the total size of the sealed objects.
 func (b *Batch) GetByteCount() int64 { return b.byteCount }
 
-// SubmitWrite coalesces the concurrent writes of one group. A write to an idle group starts at once.
+// SubmitWrite coalesces the concurrent writes of one BatchKey. A write with an idle key starts at once.
 // Writes that arrive while a transfer is being prepared leave together when its stream starts, or after maxQueueDelay.
 func (c *Client) SubmitWrite(w *Write) {
-	group := c.getGroup(w.item.Object)
+	key := NewBatchKey(w.item.Object, c.table.GetArchive().GroupCount, c.usesParity())
 	w.outdatedAt = c.reactor.GetNow() + maxPreparationDelay
 	if w.item.Size > maxQueuedObjectSize {
 		c.startStore([]*Write{w}, func() {}, func() {})
 		return
 	}
-	waiting, isPreparing := c.writeQueues[group]
-	c.writeQueues[group] = append(waiting, w)
+	waiting, isPreparing := c.writeQueues[key]
+	c.writeQueues[key] = append(waiting, w)
 	if !isPreparing {
-		c.storeQueuedWrites(group)
+		c.storeQueuedWrites(key)
 	}
 }
 
 // StoreBatch stores a batch that is not empty, without coalescing it. done runs after its last attempt.
 func (c *Client) StoreBatch(batch *Batch, done func()) { c.startStore(batch.writes, func() {}, done) }
 
-func (c *Client) storeQueuedWrites(group protocol.GroupID) {
+func (c *Client) storeQueuedWrites(key BatchKey) {
 	var taken Batch
-	c.writeQueues[group] = slices.DeleteFunc(c.writeQueues[group], func(w *Write) bool { return !w.isRunning() || taken.TryAdd(w) })
+	c.writeQueues[key] = slices.DeleteFunc(c.writeQueues[key], func(w *Write) bool { return !w.isRunning() || taken.TryAdd(w) })
 	if len(taken.writes) == 0 {
-		delete(c.writeQueues, group)
+		delete(c.writeQueues, key)
 		return
 	}
-	successor := c.reactor.RunAfter(maxQueueDelay, func() { c.storeQueuedWrites(group) })
+	successor := c.reactor.RunAfter(maxQueueDelay, func() { c.storeQueuedWrites(key) })
 	startSuccessor := func() {
 		if successor.IsRunning() {
 			successor.Reset(0)

@@ -39,8 +39,8 @@ type Client struct {
 
 	holders   holderCache
 	readSlots readLimiter
-	// writeQueues has, for each group that is preparing a store, the writes that wait. Each has a blocked caller, which bounds the queue.
-	writeQueues map[protocol.GroupID][]*Write
+	// writeQueues has, for each key that is preparing a store, the writes that wait. Each has a blocked caller, which bounds the queue.
+	writeQueues map[BatchKey][]*Write
 	pings       map[pingKey][]func(error)
 
 	absences       map[protocol.PeerID]absence
@@ -58,7 +58,7 @@ func NewClient(config Config) *Client {
 		uploader: config.Uploader, role: config.Role, writeTimeout: config.WriteTimeout,
 		holders:     holderCache{reactor: config.Reactor, entries: make([]holderEntry, config.HolderCacheSize)},
 		readSlots:   readLimiter{reactor: config.Reactor, queues: map[readDestination]*readQueue{}},
-		writeQueues: map[protocol.GroupID][]*Write{},
+		writeQueues: map[BatchKey][]*Write{},
 		pings:       map[pingKey][]func(error){},
 
 		absences: map[protocol.PeerID]absence{}, presenceChecks: map[protocol.PeerID]*presenceCheck{},

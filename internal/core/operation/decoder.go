@@ -97,11 +97,10 @@ func (c *Client) newDecoder(options ReadOptions, selection Range, failures *sour
 
 // DecodeFromParity passes to done the sources of a whole object, with as many parity objects as answer. It does not ask the holder,
 // and requires a group that has stripes. The caller must cancel each source.
-func (c *Client) DecodeFromParity(options ReadOptions, done func(*Decoding, error)) (cancel func()) {
+func (c *Client) DecodeFromParity(options ReadOptions, done func(*Decoding, error)) {
 	d := c.newDecoder(options, Range{Length: protocol.MaxObjectSize}, &sourceFailures{}, options.Timeout, done)
 	d.prefersParity = true
 	d.startDecoding(nil)
-	return d.expireDecoding
 }
 
 func (d *decoder) startDecoding(hints []protocol.StripeLayout) {
@@ -244,7 +243,7 @@ func (c *Client) reportFailedHolders(group protocol.GroupID, holders []protocol.
 	}
 }
 
-// ReportWrongStripe asks the leader to check a stripe whose shards have decoded to wrong bytes.
-func (c *Client) ReportWrongStripe(group protocol.GroupID, stripe protocol.StripeID) {
+// reportWrongStripe asks the leader to check a stripe whose shards have decoded to wrong bytes.
+func (c *Client) reportWrongStripe(group protocol.GroupID, stripe protocol.StripeID) {
 	routing.Call(c.router, group, &protocol.ReportSources{WrongStripes: []protocol.StripeID{stripe}}, minConclusiveWait, func(*protocol.Done, error) {})
 }

@@ -123,7 +123,7 @@ func (r *Read) GetDecoding() *Decoding { return r.decoding }
 func (r *Read) RejectBytes(cause error) (mayRetry bool) {
 	if r.decoding != nil {
 		r.failures.recordWrongBytes(r.decoding)
-		r.client.ReportWrongStripe(r.direct.group, r.decoding.Stripe.ID)
+		r.client.reportWrongStripe(r.direct.group, r.decoding.Stripe.ID)
 		return true
 	}
 	r.copyErr = cause

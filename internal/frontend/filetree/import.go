@@ -38,6 +38,8 @@ type ImportOptions struct {
 	// RepairOnly stores only the files whose documents have a record and are lost, so that no deleted document returns.
 	// Force then adds only the documents that are unrecovered or on unreachable peers, and does not imply Overwrite.
 	RepairOnly bool
+	// NoWait returns once the documents are stored, without waiting until parity protects them.
+	NoWait bool
 }
 
 // Validate checks the options without network access.
@@ -60,6 +62,9 @@ type importer struct {
 	tracker *Tracker
 	// storesEveryFile makes the import compare no contents and ask no holder.
 	storesEveryFile bool
+	// replacesUnreachable makes the import store a file again although the holder of its document may return.
+	replacesUnreachable bool
+	waiter              *client.ProtectionWaiter // Nil if the import does not wait for protection.
 }
 
 // Import stores each regular file below a directory under the prefix and its relative path, and each empty directory as a marker.
@@ -75,23 +80,35 @@ func Import(ctx context.Context, archive *client.Client, options ImportOptions, 
 	options.Prefix = normalizePrefix(options.Prefix)
 	job := &importer{ImportOptions: options, archive: archive, writer: archive.NewBulkWriter(ctx), checker: archive.NewCopyChecker(ctx), tracker: tracker}
 	job.storesEveryFile = options.Force && !options.RepairOnly
-	job.Overwrite = options.Overwrite || job.storesEveryFile
+	job.Overwrite, job.replacesUnreachable = options.Overwrite || job.storesEveryFile, options.Force
+	if !options.NoWait {
+		job.waiter = archive.NewProtectionWaiter()
+	}
 	partitions := newPartitionedPaths(archive.GetGroupCount())
 	defer partitions.Close()
 	if err := job.collectItems(ctx, partitions); err != nil {
 		return err
 	}
+	err = job.importItems(ctx, partitions, func(importItem) bool { return true })
+	if err != nil || options.NoWait {
+		return err
+	}
+	return job.awaitProtection(ctx, partitions)
+}
+
+// importItems returns when every selected item has an outcome.
+func (j *importer) importItems(ctx context.Context, partitions *partitionedPaths, isSelected func(importItem) bool) error {
 	var workers errgroup.Group
 	workers.SetLimit(importWorkerCount)
-	for group := range archive.GetGroupCount() {
+	for group := range j.archive.GetGroupCount() {
 		workers.Go(func() error {
-			items, err := job.readItems(partitions, group)
-			job.importGroup(ctx, client.GroupID(group), items)
+			items, err := j.readItems(partitions, group)
+			j.importGroup(ctx, client.GroupID(group), slices.DeleteFunc(items, func(item importItem) bool { return !isSelected(item) }))
 			return err
 		})
 	}
-	err = workers.Wait()
-	job.writer.Flush()
+	err := workers.Wait()
+	j.writer.Flush()
 	return errors.Join(err, ctx.Err())
 }
 
@@ -100,6 +117,12 @@ func (j *importer) importGroup(ctx context.Context, group client.GroupID, items 
 		return
 	}
 	stored, lookupErr := j.findStored(ctx, group, items)
+	for _, batch := range j.planBatches(items) {
+		j.importBatch(ctx, group, batch, stored, lookupErr)
+	}
+}
+
+func (j *importer) importBatch(ctx context.Context, group client.GroupID, items []importItem, stored storedDocuments, lookupErr error) {
 	for _, item := range items {
 		record, err := stored.records[item.Name], lookupErr
 		if item.IsImplied {
@@ -242,10 +265,10 @@ func (j *importer) decideStore(ctx context.Context, item importItem, record *cli
 	isEqual := hasEqualContents && (j.RepairOnly || item.Attributes.isContainedIn(record.Attributes))
 	switch {
 	case record.Damage == client.CodeOK && isEqual:
-		j.tracker.recordSuccess(OutcomeUnchanged, 0)
+		j.recordUnchanged(record)
 	case record.Damage == client.CodeOK && j.RepairOnly:
 		j.tracker.recordSuccess(OutcomeSkipped, 0)
-	case record.Damage == client.CodeHolderUnreachable && !j.Force && (isEqual || j.RepairOnly):
+	case record.Damage == client.CodeHolderUnreachable && !j.replacesUnreachable && (isEqual || j.RepairOnly):
 		j.recordFailure(ctx, OutcomeUnreadable, item, fmt.Errorf("%w: keep the file, and retry later or, as a writer, pass --force", record.CheckDamage()))
 	case record.Damage == client.CodeUnrecovered && j.RepairOnly && !j.Force: // A surviving witness that missed a delete leaves such a record.
 		j.recordFailure(ctx, OutcomeUnreadable, item,
@@ -306,6 +329,7 @@ func (j *importer) recordStore(ctx context.Context, item importItem, info client
 	switch {
 	case err == nil:
 		j.tracker.recordSuccess(OutcomeCopied, info.Size)
+		j.addAwaitedVersion(info)
 	case errors.Is(err, client.ErrPreconditionFailed) && j.RepairOnly: // The lost version is no longer the current one.
 		j.tracker.recordSuccess(OutcomeSkipped, 0)
 	case errors.Is(err, client.ErrPreconditionFailed):
@@ -331,7 +355,15 @@ func (j *importer) compareWithConcurrentStore(ctx context.Context, item importIt
 	case record.Damage != client.CodeOK:
 		j.recordFailure(ctx, OutcomeUnreadable, item, record.CheckDamage())
 	default:
-		j.tracker.recordSuccess(OutcomeUnchanged, 0)
+		j.recordUnchanged(&record)
+	}
+}
+
+// recordUnchanged also awaits the protection of a document that an interrupted import has stored.
+func (j *importer) recordUnchanged(record *client.Record) {
+	j.tracker.recordSuccess(OutcomeUnchanged, 0)
+	if !record.IsProtected {
+		j.addAwaitedVersion(record.Info)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+
+	"custody/client"
 )
 
 // Outcome is the result for one file or document.
@@ -31,6 +33,8 @@ type Summary struct {
 	ByteCount  int64 // Of the copied or verified documents.
 	// IsPartial means that Verify has stopped early or lacks a part of the listing, so that Counts omits an unknown number of documents.
 	IsPartial bool
+	// UnprotectedCount is the number of documents for whose parity an import is waiting, or has waited in vain.
+	UnprotectedCount int64
 }
 
 // GetProcessedCount returns the number of files that have an outcome.
@@ -49,6 +53,7 @@ type Tracker struct {
 	foundCount, byteCount atomic.Int64
 	counts                [outcomeCount]atomic.Int64
 	isPartial             atomic.Bool
+	waiter                atomic.Pointer[client.ProtectionWaiter] // Nil until an import waits for protection.
 
 	mutex     sync.Mutex
 	onFailure func(path string, err error)
@@ -67,6 +72,9 @@ func (t *Tracker) GetSummary() (summary Summary) {
 	}
 	summary.ByteCount, summary.FoundCount = t.byteCount.Load(), t.foundCount.Load()
 	summary.IsPartial = t.isPartial.Load()
+	if waiter := t.waiter.Load(); waiter != nil {
+		summary.UnprotectedCount = waiter.GetPendingCount()
+	}
 	return summary
 }
 

@@ -29,6 +29,8 @@ type AuditOptions struct {
 	Shard Shard
 	// RecheckPeriod is how long an obsolete copy may remain before it is a duplicate. Zero means DefaultRecheckPeriod.
 	RecheckPeriod time.Duration
+	// SampleSize is the number of protected documents that are decoded from parity. Zero means DefaultSampleSize, and a negative value none.
+	SampleSize int
 }
 
 // AuditArchive checks that every custody record has its copy on its holder's disk, and that every copy on a disk
@@ -44,6 +46,7 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 		return nil, err
 	}
 	options.RecheckPeriod = cmp.Or(options.RecheckPeriod, DefaultRecheckPeriod)
+	options.SampleSize = cmp.Or(options.SampleSize, DefaultSampleSize)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	run := &audit{admin: a.copyWithRetriers(ctx), options: options, counts: map[FindingKind]int64{}}
@@ -96,6 +99,9 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 		err = run.listKeptCopies(ctx)
 	}
 	if err == nil {
+		err = run.decodeSample(ctx)
+	}
+	if err == nil {
 		run.addKeptFindings()
 		err = concurrency.VisitItems(ctx, run.report.Findings, groupConcurrency, run.addFindingName)
 	}
@@ -122,6 +128,9 @@ type audit struct {
 	// keptCopies are those that the groups list, and undecidedCopies those that stayed on one disk.
 	keptCopies      []RecordedCopy
 	undecidedCopies []protocol.CopyRef
+	// sample is a uniform choice among the protectedCount documents that have been listed.
+	sample         []protocol.Label
+	protectedCount int
 }
 
 // copyWithRetriers returns an Admin whose calls outlast transient failures. Its pings end with lifetime.
@@ -154,7 +163,7 @@ func (r *audit) addFindings(kind FindingKind, group protocol.GroupID, peer proto
 		r.undecidedCopies = append(r.undecidedCopies, copies...)
 	}
 	for _, ref := range copies {
-		if sealing.IsBucketMarker(ref.Object) && kind != FindingDuplicate && kind != FindingUndecided {
+		if sealing.IsBucketMarker(ref.Object) && kind != FindingDuplicate && kind != FindingUndecided && kind != FindingWrongStripe {
 			continue // A bucket needs only its record.
 		}
 		if r.counts[kind]++; r.counts[kind] <= maxFindingCount {
@@ -181,7 +190,7 @@ func (r *audit) finishReport() *AuditReport {
 	report := &r.report
 	report.MissingCount, report.CorruptCount = r.counts[FindingMissing], r.counts[FindingCorrupt]
 	report.DuplicateCount, report.OverdueCount = r.counts[FindingDuplicate], r.counts[FindingOverdue]
-	report.LostCount = r.counts[FindingLost]
+	report.LostCount, report.WrongStripeCount = r.counts[FindingLost], r.counts[FindingWrongStripe]
 	report.StrandedCount, report.UndecidedCount = r.counts[FindingStranded], r.counts[FindingUndecided]
 	report.UnreachablePeers, report.IncompleteGroups = slices.DeleteFunc(r.unlistedPeers.listSorted(), r.admin.isRetiredPeer), r.incompleteGroups.listSorted()
 	report.UnreachablePeerCount, report.IncompleteGroupCount = len(report.UnreachablePeers), len(report.IncompleteGroups)

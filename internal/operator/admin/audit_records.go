@@ -70,6 +70,7 @@ func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
 		for index := range page.Records {
 			record := &page.Records[index]
 			documentCount += countIf(!sealing.IsBucketMarker(record.Label.Object))
+			r.sampleRecord(record)
 			r.addRecord(window, group, record, page.IsRecovering(), settings.Rotation == RotationOn && isRecordOverdue(page, index, status.Time, maxHoldDuration))
 		}
 		r.addChecked(documentCount, 0)

@@ -9,13 +9,14 @@ type FindingKind string
 
 // The kinds of finding.
 const (
-	FindingMissing   FindingKind = "missing"   // The recognized holder replied, and lacks the copy.
-	FindingCorrupt   FindingKind = "corrupt"   // The recognized holder reported that the copy fails verification.
-	FindingDuplicate FindingKind = "duplicate" // A copy that is neither current nor pending outlasted the recheck.
-	FindingOverdue   FindingKind = "overdue"   // A reachable holder has kept the object past epoch + 60 s while rotation is on.
-	FindingStranded  FindingKind = "stranded"  // The recognized holder did not reply, or its disk failed a read.
-	FindingLost      FindingKind = "lost"      // The recognized holder was revoked or has left.
-	FindingUndecided FindingKind = "undecided" // The copy's group has no status for it, as during a recovery.
+	FindingMissing     FindingKind = "missing"      // The recognized holder replied, and lacks the copy.
+	FindingCorrupt     FindingKind = "corrupt"      // The recognized holder reported that the copy fails verification.
+	FindingDuplicate   FindingKind = "duplicate"    // A copy that is neither current nor pending outlasted the recheck.
+	FindingOverdue     FindingKind = "overdue"      // A reachable holder has kept the object past epoch + 60 s while rotation is on.
+	FindingStranded    FindingKind = "stranded"     // The recognized holder did not reply, or its disk failed a read.
+	FindingLost        FindingKind = "lost"         // The recognized holder was revoked or has left.
+	FindingUndecided   FindingKind = "undecided"    // The copy's group has no status for it, as during a recovery.
+	FindingWrongStripe FindingKind = "wrong_stripe" // The document decodes from its stripe to a wrong digest.
 )
 
 // Finding is one copy that an audit reports.
@@ -39,6 +40,9 @@ type AuditReport struct {
 	StrandedCount        int64              `json:"stranded_count"`
 	LostCount            int64              `json:"lost_count"`
 	UndecidedCount       int64              `json:"undecided_count"`
+	DecodedCount         int64              `json:"decoded_count"`   // Sampled documents that parity has reproduced.
+	UndecodedCount       int64              `json:"undecoded_count"` // Sampled documents for which too few shards have answered.
+	WrongStripeCount     int64              `json:"wrong_stripe_count"`
 	UnreachablePeerCount int                `json:"unreachable_peer_count"`
 	IncompleteGroupCount int                `json:"incomplete_group_count"` // Without a majority, or recovering.
 	UnreachablePeers     []protocol.PeerID  `json:"unreachable_peers,omitempty" table:"-"`
@@ -48,7 +52,7 @@ type AuditReport struct {
 
 // HasViolation reports whether the audit found a lost document or a broken promise.
 func (r *AuditReport) HasViolation() bool {
-	return r.LostCount+r.MissingCount+r.CorruptCount+r.DuplicateCount+r.OverdueCount > 0
+	return r.LostCount+r.MissingCount+r.CorruptCount+r.DuplicateCount+r.OverdueCount+r.WrongStripeCount > 0
 }
 
 // IsComplete reports whether every record and every disk of the shard was compared.
@@ -59,5 +63,5 @@ func (r *AuditReport) IsComplete() bool {
 
 // HasCheckedEveryRecord reports whether every record of the shard, and every disk that answered, was compared.
 func (r *AuditReport) HasCheckedEveryRecord() bool {
-	return r.StrandedCount+r.UndecidedCount == 0 && r.IncompleteGroupCount == 0
+	return r.StrandedCount+r.UndecidedCount+r.UndecodedCount == 0 && r.IncompleteGroupCount == 0
 }
