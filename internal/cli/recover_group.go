@@ -22,7 +22,7 @@ const (
 
 func newRecoverGroupCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "recover-group ID|--all [--dry-run] [--accept-lost-writes] [--accept-stale] [--accept-loss]",
+		Use:   "recover-group ID|--all [--dry-run] [--accept-lost-writes] [--accept-stale] [--accept-loss] [--accept-decoded]",
 		Short: "Rebuild groups whose majority is gone for good",
 		Long: `Rebuild a group from its freshest surviving replica and the copies on all disks. Use it only if a majority of
 the group's witnesses will never return, and revoke those first. During a network split, wait instead.
@@ -38,6 +38,9 @@ prints the other choices. Repeating it resumes the recovery, and restores the na
 If any peer was revoked unasked, the command waits 32 s before it opens the group, until no client trusts that peer.
 The group then confirms no absence and no listing until a run has --accept-loss.
 
+Parity may be able to decode a document of which no copy was found. The lost writes may have deleted or overwritten
+that document, so the command counts such documents, and the group serves them only after a run with --accept-decoded.
+
 A copy that is not served, and not known to be refused, deleted or overwritten, is kept. The command lists those.`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -50,6 +53,8 @@ A copy that is not served, and not known to be refused, deleted or overwritten, 
 		"open the group without waiting for unreachable peers, although it may then serve overwritten or deleted versions")
 	command.Flags().BoolVar(&options.AcceptsLoss, "accept-loss", false,
 		"let a rebuilt group answer \"not found\" again, also for the documents that were lost with revoked peers")
+	command.Flags().BoolVar(&options.AcceptsDecoded, "accept-decoded", false,
+		"serve and rebuild from parity the documents of which no copy was found, although a deleted or overwritten one may return")
 	var keptOptions keptCopyOptions
 	keptOptions.addFlags(command)
 	var groups []protocol.GroupID
@@ -101,6 +106,11 @@ func describeObstacle(result recovery.Result) error {
 			"%w. Nothing was changed. A deleted or overwritten document may return, a refused store may be served, and a retried write may apply twice. "+
 				"Revoked witnesses that still run can answer a client that is cut off with them, so make sure that they are switched off. "+
 				"Then repeat the command with --accept-lost-writes", result.Err)
+	case result.Err == nil && result.IsOpen && result.DecodableCount > 0 && !result.IsDryRun:
+		return newExitError(exitRefused, errorIncomplete,
+			"group %d has found no copy of %s that parity can decode. A delete or an overwrite that only the lost witnesses knew leaves the same trace, "+
+				"so such a document may return: repeat the command with --accept-decoded to serve and rebuild them",
+			result.Group, english.Plural(int(result.DecodableCount), "document", ""))
 	case result.Err != nil || result.IsFinished || result.IsDryRun:
 		return result.Err
 	case len(result.UnreachableWitnesses) > 0:

@@ -9918,8 +9918,8 @@ func (z *MemberKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MergeSurvivor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o, err = z.Witness.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Witness")
@@ -9990,6 +9990,14 @@ func (z *MergeSurvivor) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, uint8(z.Format))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FormerHolders)))
+	for za0011 := range z.FormerHolders {
+		o, err = z.FormerHolders[za0011].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerHolders", za0011)
+			return
+		}
+	}
 	return
 }
 
@@ -10278,6 +10286,27 @@ func (z *MergeSurvivor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0017 uint32
+		zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerHolders")
+			return
+		}
+		if cap(z.FormerHolders) >= int(zb0017) {
+			z.FormerHolders = (z.FormerHolders)[:zb0017]
+		} else {
+			z.FormerHolders = make([]FormerHolder, zb0017)
+		}
+		for za0011 := range z.FormerHolders {
+			bts, err = z.FormerHolders[za0011].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerHolders", za0011)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10316,7 +10345,10 @@ func (z *MergeSurvivor) Msgsize() (s int) {
 	for za0010 := range z.HistorySpanEnds {
 		s += z.HistorySpanEnds[za0010].Msgsize()
 	}
-	s += msgp.Uint8Size
+	s += msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0011 := range z.FormerHolders {
+		s += z.FormerHolders[za0011].Msgsize()
+	}
 	return
 }
 
@@ -11629,8 +11661,8 @@ func (z ParityObstacle) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ParitySnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Stripes)))
 	for za0001 := range z.Stripes {
 		o, err = z.Stripes[za0001].MarshalMsg(o)
@@ -11657,6 +11689,7 @@ func (z *ParitySnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.RebuiltCount)
 	o = msgp.AppendUint64(o, z.DerivedByteCount)
+	o = msgp.AppendUint64(o, uint64(z.LastErasure))
 	return
 }
 
@@ -11748,6 +11781,18 @@ func (z *ParitySnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastErasure")
+				return
+			}
+			z.LastErasure = Position(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11774,15 +11819,15 @@ func (z *ParitySnapshot) Msgsize() (s int) {
 	for za0003 := range z.FormerHolders {
 		s += z.FormerHolders[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ParityStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendInt64(o, z.StripeCount)
 	o = msgp.AppendInt64(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
@@ -11793,6 +11838,7 @@ func (z *ParityStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.RebuiltCount)
 	o = msgp.AppendUint64(o, z.DerivedByteCount)
 	o = msgp.AppendUint8(o, uint8(z.Obstacle))
+	o = msgp.AppendInt64(o, z.AwaitingConsentCount)
 	return
 }
 
@@ -11889,6 +11935,14 @@ func (z *ParityStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AwaitingConsentCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitingConsentCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11903,7 +11957,7 @@ func (z *ParityStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ParityStatus) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Int64Size
 	return
 }
 
@@ -15466,8 +15520,8 @@ func (z *RecordPage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AskedPeers)))
 	for za0001 := range z.AskedPeers {
@@ -15490,6 +15544,7 @@ func (z *RecordProgress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.AcceptedLossCount)
 	o = msgp.AppendBool(o, z.ConfirmsAbsence)
 	o = msgp.AppendUint64(o, uint64(z.UpgradedRoute))
+	o = msgp.AppendBool(o, z.AcceptsDecoded)
 	return
 }
 
@@ -15629,6 +15684,14 @@ func (z *RecordProgress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptsDecoded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptsDecoded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15647,7 +15710,7 @@ func (z *RecordProgress) Msgsize() (s int) {
 	for za0002 := range z.ReleasedWitnesses {
 		s += z.ReleasedWitnesses[za0002].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.ArrayHeaderSize + (len(z.AwaitedPeers) * (msgp.Uint64Size)) + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -19528,8 +19591,8 @@ func (z *StripePlan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SurvivorObject) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Record.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Record")
@@ -19559,6 +19622,14 @@ func (z *SurvivorObject) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.DoubtedVersions)))
 	for za0003 := range z.DoubtedVersions {
 		o = msgp.AppendUint64(o, uint64(z.DoubtedVersions[za0003]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Stripes)))
+	for za0004 := range z.Stripes {
+		o, err = z.Stripes[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stripes", za0004)
+			return
+		}
 	}
 	return
 }
@@ -19701,6 +19772,27 @@ func (z *SurvivorObject) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stripes")
+			return
+		}
+		if cap(z.Stripes) >= int(zb0010) {
+			z.Stripes = (z.Stripes)[:zb0010]
+		} else {
+			z.Stripes = make([]SurvivorStripe, zb0010)
+		}
+		for za0004 := range z.Stripes {
+			bts, err = z.Stripes[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stripes", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -19719,7 +19811,123 @@ func (z *SurvivorObject) Msgsize() (s int) {
 	for za0002 := range z.KeptVersions {
 		s += 1 + z.KeptVersions[za0002].Record.Msgsize() + msgp.Uint8Size
 	}
-	s += z.Limits.Msgsize() + msgp.ArrayHeaderSize + (len(z.DoubtedVersions) * (msgp.Uint64Size))
+	s += z.Limits.Msgsize() + msgp.ArrayHeaderSize + (len(z.DoubtedVersions) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0004 := range z.Stripes {
+		s += z.Stripes[za0004].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SurvivorStripe) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Stripe.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Stripe")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
+	for za0001 := range z.Members {
+		o, err = z.Members[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Members", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
+	for za0002 := range z.Rows {
+		o, err = z.Rows[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SurvivorStripe) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Stripe.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stripe")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Members")
+			return
+		}
+		if cap(z.Members) >= int(zb0002) {
+			z.Members = (z.Members)[:zb0002]
+		} else {
+			z.Members = make([]ShardLocation, zb0002)
+		}
+		for za0001 := range z.Members {
+			bts, err = z.Members[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Members", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows")
+			return
+		}
+		if cap(z.Rows) >= int(zb0003) {
+			z.Rows = (z.Rows)[:zb0003]
+		} else {
+			z.Rows = make([]Record, zb0003)
+		}
+		for za0002 := range z.Rows {
+			bts, err = z.Rows[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rows", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SurvivorStripe) Msgsize() (s int) {
+	s = 1 + z.Stripe.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Members {
+		s += z.Members[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Rows {
+		s += z.Rows[za0002].Msgsize()
+	}
 	return
 }
 

@@ -189,6 +189,8 @@ type RecordProgress struct {
 	// UpgradedRoute is the position of a route whose members all support kept versions. If that is the ledger's route,
 	// the command sets LedgerSnapshot.KeepsVersions. Only the leader may set it.
 	UpgradedRoute Position
+	// AcceptsDecoded makes an open group serve and rebuild the unrecovered documents that parity can decode. It also applies after the recovery has finished.
+	AcceptsDecoded bool
 }
 
 // RecoveryProgress is the result of all RecordProgress commands of one generation.

@@ -216,4 +216,6 @@ type ParityStatus struct {
 	RebuiltCount       uint64 // Of documents. Cumulative.
 	DerivedByteCount   uint64 // The bytes that committed derivations have read. Cumulative.
 	Obstacle           ParityObstacle
+	// AwaitingConsentCount is the number of unrecovered documents that RecordProgress.AcceptsDecoded would make readable.
+	AwaitingConsentCount int64
 }

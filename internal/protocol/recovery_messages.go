@@ -70,7 +70,15 @@ type MergeSurvivor struct {
 	Outcomes, KeyOutcomes []RequestOutcome
 	HistorySpanEnds       []HistoryPoint // As in LedgerSnapshot, in the first and the last page.
 
-	Format FormatVersion // Of the witness's ledger. A group with a lower version refuses the page.
+	Format        FormatVersion  // Of the witness's ledger. A group with a lower version refuses the page.
+	FormerHolders []FormerHolder // In the last page.
+}
+
+// SurvivorStripe is what a surviving replica knows about one stripe.
+type SurvivorStripe struct {
+	Stripe  StoredStripe    // Without Columns.
+	Members []ShardLocation // Only their labels and keys, at least one.
+	Rows    []Record
 }
 
 // WriteHistory lists every store and delete that a replica has applied in one generation, from Start through Applied.
@@ -94,6 +102,8 @@ type SurvivorObject struct {
 	KeptVersions       []KnownVersion
 	Limits             VersionLimits
 	DoubtedVersions    []Version // As in LedgerSnapshot.
+	// Stripes are those of which the object is the member with the highest ID, so that each follows the records of all its members.
+	Stripes []SurvivorStripe
 }
 
 // VersionState is what a rebuilt group may do with one version of an object. Of two states the higher holds.

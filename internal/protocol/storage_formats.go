@@ -66,6 +66,7 @@ type ParitySnapshot struct {
 	FormerHolders    []FormerHolder  // In ID order.
 	RebuiltCount     uint64
 	DerivedByteCount uint64
+	LastErasure      Position // Of the last entry that has erased a key, or zero.
 }
 
 // StoredStripe is the replicated state of one stripe.

@@ -30,7 +30,9 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 	case *protocol.PrepareDerivation:
 		return l.prepareDerivation(entry, command)
 	case *protocol.RemoveParity:
-		l.stripes.RemoveParity(command)
+		if !l.recovery.MayAddStripes() { // Until then a stripe may only seem to lack its members or its rows.
+			l.stripes.RemoveParity(command)
+		}
 		return &protocol.Done{}
 	case *protocol.ReleaseParity:
 		l.stripes.ReleaseParity(entry.Caller.ID, command)

@@ -15,7 +15,7 @@ func (l *Ledger) getRecoveryOrEmpty() *recoverystate.State {
 		return l.recovery
 	}
 	return recoverystate.New(recoverystate.Ledger{
-		Records: l.records, Transfers: l.transfers, Requests: &l.requests, Keys: &l.keys, Timeline: &l.timeline,
+		Records: l.records, Transfers: l.transfers, Stripes: l.stripes, Requests: &l.requests, Keys: &l.keys, Timeline: &l.timeline,
 		GetApplied: l.GetApplied, GetGroupConfig: l.GetGroupConfig, ReleaseCopy: l.releaseCopy, HasCommittedCopy: l.HasCommittedCopy,
 		RecordOutcome: func() { l.lastOutcome = l.applied },
 	})
@@ -38,6 +38,10 @@ func (l *Ledger) BeginGeneration(route protocol.GroupConfig, replaced protocol.G
 		l.applyUnconfirmedDelete(command)
 	}
 	projected.reportVersions(l.recovery)
+	for _, survivor := range projected.ledger.stripes.ListSurvivorStripes() {
+		l.stripes.MergeStripe(&survivor)
+	}
+	l.stripes.MergeFormerHolders(projected.ledger.stripes.ListFormerHolders())
 	l.recovery.CloseGroup()
 	l.requests.EndGeneration(l.applied, projected.ledger.requests.ListRequestsAfter(l.applied), route.Position)
 	l.keys.EndGeneration(l.applied, undecidedKeys, route.Position)

@@ -74,7 +74,7 @@ func (l *Ledger) isAbortedCopy(command *protocol.PrepareHandoff, index int) bool
 }
 
 func (l *Ledger) prepareDerivation(entry *protocol.LogEntry, command *protocol.PrepareDerivation) protocol.Message {
-	if l.recovery.IsClosed() {
+	if l.recovery.MayAddStripes() { // A merge could add a record of an output.
 		return l.newClosedError()
 	}
 	if err := l.checkTransferCapacity(); err != nil {
@@ -125,6 +125,7 @@ func (l *Ledger) commitHandoffObject(pending *transfers.Transfer, target *record
 	isRescue := l.records.GetHolder(target) != pending.Sender
 	if isRescue {
 		l.releaseCopy(target) // The holder took no part in this rescue, so the leader must notify it.
+		l.stripes.RecordRescue(target)
 	}
 	label := target.Label
 	label.Transfer = pending.ID

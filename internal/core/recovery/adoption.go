@@ -56,7 +56,7 @@ func (g *groupRun) removeCandidates(command *protocol.Adopt, codes []protocol.Co
 	for index, label := range command.Labels {
 		if codes[index] == protocol.CodeOK && !isAdopted[label.Object] {
 			isAdopted[label.Object] = true
-			if !command.LacksBytes {
+			if !command.LacksBytes && !label.Object.IsParity() {
 				g.AdoptedCount++
 			}
 		}

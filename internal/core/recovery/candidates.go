@@ -63,11 +63,14 @@ func (r *Run) listCandidates(done func()) {
 		slices.Sort(r.listedPeers)
 		unlisted := excludePeers(r.listUnretiredPeers(), r.listedPeers)
 		for _, g := range groups {
-			g.FoundObjectCount, g.UnreachablePeers, g.DamagedPeers = len(g.candidates), unlisted, r.damagedPeers
+			g.UnreachablePeers, g.DamagedPeers = unlisted, r.damagedPeers
 			for object, copies := range g.candidates {
 				slices.SortFunc(copies, compareCandidates)
-				if len(unlisted) > 0 {
-					g.postponeReadErrors(copies)
+				if !object.IsParity() {
+					g.FoundObjectCount++
+					if len(unlisted) > 0 {
+						g.postponeReadErrors(copies)
+					}
 				}
 				g.candidates[object] = slices.CompactFunc(copies, func(left, right candidate) bool {
 					return left.label.Version == right.label.Version && left.label.Digest == right.label.Digest

@@ -137,7 +137,7 @@ func (r *Run) mayHaveSlowMajority(g *groupRun) bool {
 }
 
 func (r *Run) resumeGeneration(g *groupRun, status *protocol.GroupStatus) error {
-	g.isHealthy, g.acceptsCopies = !status.Recovering && status.NamelessCount == 0, status.Recovering || status.KeepsVersions
+	g.isHealthy, g.acceptsCopies = !status.Recovering && status.NamelessCount == 0 && status.Parity.AwaitingConsentCount == 0, status.Recovering || status.KeepsVersions
 	if !g.acceptsCopies && g.checkNeedsRecovery() != nil {
 		return g.checkNeedsRecovery()
 	}

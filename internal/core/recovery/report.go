@@ -10,7 +10,19 @@ func (r *Run) completeReports(done func()) {
 			r.applyProgress(g, progress)
 			done()
 		})
-	}, func() { r.reportRecords(done) })
+	}, func() { r.acceptDecoded(func() { r.reportRecords(done) }) })
+}
+
+// acceptDecoded gives the administrator's consent to each open group that awaits it.
+func (r *Run) acceptDecoded(done func()) {
+	visitItems(r.selectGroups(func(g *groupRun) bool { return r.options.AcceptsDecoded && g.IsOpen && !g.IsDryRun && !g.isHealthy }), groupConcurrency, func(g *groupRun, done func()) {
+		callGroup(r, g, &protocol.GetGroupStatus{}, done, func(status *protocol.GroupStatus) {
+			callGroup(r, g, &protocol.RecordProgress{Generation: g.Generation, AcceptsDecoded: true}, done, func(progress *protocol.RecoveryProgress) {
+				g.DecodedCount, g.UnrecoveredCount = status.Parity.AwaitingConsentCount, progress.UnrecoveredCount
+				done()
+			})
+		})
+	}, done)
 }
 
 // reportRecords reads the quarantined versions of each rebuilt group, and the number of records on each holder.
@@ -18,7 +30,7 @@ func (r *Run) reportRecords(done func()) {
 	groups := r.selectGroups(func(g *groupRun) bool { return g.IsResumed || !g.IsDryRun })
 	visitItems(groups, groupConcurrency, func(g *groupRun, done func()) {
 		callGroup(r, g, &protocol.GetGroupStatus{IncludeHolders: true}, done, func(status *protocol.GroupStatus) {
-			g.RecordCounts = map[protocol.PeerID]int64{}
+			g.RecordCounts, g.DecodableCount = map[protocol.PeerID]int64{}, status.Parity.AwaitingConsentCount
 			for _, load := range status.Holders {
 				g.RecordCounts[load.Holder] = load.ObjectCount
 			}

@@ -39,6 +39,8 @@ type Options struct {
 	AcceptsLoss bool
 	// AcceptsLostWrites starts a generation although the lost voters may have acknowledged writes that no source replica knows.
 	AcceptsLostWrites bool
+	// AcceptsDecoded serves and rebuilds the unrecovered documents that parity can decode, although lost writes may have deleted or overwritten them.
+	AcceptsDecoded bool
 }
 
 // Report describes what one run did to one group, or for a dry run what it would start from.
@@ -58,11 +60,14 @@ type Report struct {
 	// UnreachableWitnesses may have a fresher replica than any source replica, or may form a majority elsewhere.
 	// Once the generation has started, they are those whose ledgers it awaits.
 	UnreachableWitnesses []protocol.PeerID `json:"unreachable_witnesses"`
-	// FoundObjectCount counts the objects with a copy from an earlier generation on a reachable peer.
+	// FoundObjectCount counts the documents with a copy from an earlier generation on a reachable peer.
 	FoundObjectCount int   `json:"found_object_count"`
 	AdoptedCount     int   `json:"adopted_count"`
 	UnrecoveredCount int64 `json:"unrecovered_count"` // Records for which no copy was found. Reads of them are refused.
 	NamelessCount    int64 `json:"nameless_count"`    // Adopted objects whose header could not be read.
+	// DecodableCount is the part of UnrecoveredCount that AcceptsDecoded would make readable, and DecodedCount what it has in this run.
+	DecodableCount int64 `json:"decodable_count"`
+	DecodedCount   int64 `json:"decoded_count"`
 	// UnreachablePeers may hold copies of the group, and no run has asked them. Recovery finishes once each has answered a run or is revoked.
 	UnreachablePeers []protocol.PeerID `json:"unreachable_peers"`
 	// DamagedPeers answered, but do not count as asked, because a damaged label may hide the newest copy of an object.
@@ -140,7 +145,7 @@ type groupRun struct {
 	isLossAccepted  bool
 	// acceptsCopies also holds after a finished recovery, which lists late copies among the quarantined ones.
 	acceptsCopies bool
-	// isHealthy means that the group had finished its recovery, and had every name, when the run began.
+	// isHealthy means that the group had finished its recovery, had every name and awaited no consent when the run began.
 	isHealthy bool
 }
 

@@ -48,6 +48,7 @@ func (c *copyChecker) findDivergentCopies(check waitingCheck, copies []protocol.
 		origin := origins[ref.Transfer]
 		switch {
 		case ref.Object.GetGroup(groupCount) != c.group:
+		case ref.Object.IsParity(): // Its loss undoes no acknowledged write, and its stripe can be filled again.
 		case state.GetTimeline().LacksCommand(origin.Command):
 			evidence.provesRollback = true
 			// If the ledger has prepared and committed the copy, the lost command follows that commit, and this history decides about the copy.

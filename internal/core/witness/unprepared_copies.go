@@ -5,14 +5,14 @@ import "custody/internal/protocol"
 // A receiver stores a copy only after the entry that prepares its transfer has committed. A copy that
 // the committed log has not prepared is therefore divergent: it proves that every voter with that entry has lost it.
 
-// ListUnpreparedCopies returns the indexes of the copies that isSelected accepts, and that the retained entries show to be divergent.
+// ListUnpreparedCopies returns the indexes of the copies of documents that isSelected accepts, and that the retained entries show to be divergent.
 // The result is proof only if the ledger reflects every entry that was committed before the copies were named.
 func (l *Leader) ListUnpreparedCopies(copies []protocol.CopyRef, isSelected func(index int) bool) (indexes []int) {
 	applied, firstIndex := l.GetLedger().GetApplied(), l.GetFirstRetainedIndex()
 	isPrepared := map[protocol.Position]func(protocol.CopyRef) bool{}
 	for index, ref := range copies {
 		position := protocol.Position(ref.Transfer)
-		if position.GetGeneration() != applied.GetGeneration() || position.GetIndex() < firstIndex || ref.Object.IsParity() || !isSelected(index) {
+		if position.GetGeneration() != applied.GetGeneration() || position.GetIndex() < firstIndex || !isSelected(index) {
 			continue
 		}
 		if isPrepared[position] == nil && position <= applied {

@@ -63,6 +63,7 @@ type Table struct {
 	byteCount        int64 // Sum of the current copies' sizes.
 	namedCount       int
 	parityCount      int
+	parityByteCount  int64
 	unrecoveredCount int64 // Of documents.
 
 	// These fields are not replicated state.
@@ -172,6 +173,7 @@ func (t *Table) addToTotals(source *Object, sign int32) {
 	}
 	if source.kind == protocol.KindParity {
 		t.parityCount += int(sign)
+		t.parityByteCount += size
 	} else if source.Damage == protocol.CodeUnrecovered {
 		t.unrecoveredCount += int64(sign)
 	}
@@ -224,6 +226,18 @@ func (t *Table) BeginEpoch(target *Object, label protocol.Label, epoch uint64, c
 		t.observer.HandleCopyChange(target)
 	}
 	t.ReportCommit(protocol.Event{Object: label.Object, Epoch: epoch, EpochRecord: commit})
+}
+
+// ReplaceCopy gives a record without a pending transfer all fields of record. The observer sees no new version, so a document must keep its version and digest.
+func (t *Table) ReplaceCopy(target *Object, record protocol.Record) {
+	histories, previous := &t.histories[target.kind], target.history
+	t.addToTotals(target, -1)
+	target.Label, target.Epoch, target.Damage = record.Label, record.Epoch, record.Damage
+	target.history = histories.internHistory(&history{epochs: record.History, heldSince: record.HeldSince})
+	t.addToTotals(target, 1)
+	histories.freeIfUnused(previous)
+	t.SetDetails(target, record.Name, record.Attributes)
+	t.observer.HandleCopyChange(target)
 }
 
 // SetDamage records why the current copy cannot be read, or CodeOK.

@@ -87,6 +87,9 @@ func (s *State) adoptCopies(command *protocol.Adopt, now protocol.Timestamp) pro
 }
 
 func (s *State) adoptCopy(label protocol.Label, damage protocol.Code, commit protocol.EpochRecord) protocol.Code {
+	if label.Object.IsParity() {
+		return s.adoptRow(label, damage, commit)
+	}
 	listed := s.versions.findListedVersion(label.Object, label.Version)
 	isUnread := listed == nil || listed.Record.Damage == protocol.CodeUnrecovered
 	switch {
@@ -109,6 +112,14 @@ func (s *State) adoptCopy(label protocol.Label, damage protocol.Code, commit pro
 	}
 }
 
+// adoptRow accepts only a copy that the group has kept for that purpose. After the recovery, the holder of a listed version rescues it instead.
+func (s *State) adoptRow(label protocol.Label, damage protocol.Code, commit protocol.EpochRecord) protocol.Code {
+	if damage != protocol.CodeOK || !isInherited(s.ledger, label.Transfer) || !s.IsRunning() {
+		return protocol.CodeSuperseded
+	}
+	return s.ledger.Stripes.AdoptRow(label, commit, s.MayAddStripes())
+}
+
 // recordProgress only adds to the progress, so that concurrent and repeated runs of a recovery converge.
 func (s *State) recordProgress(command *protocol.RecordProgress) protocol.Message {
 	if command.UpgradedRoute == s.ledger.GetGroupConfig().Position {
@@ -124,6 +135,9 @@ func (s *State) recordProgress(command *protocol.RecordProgress) protocol.Messag
 		p.isComplete = p.isComplete || command.IsComplete
 		p.confirmsAbsence = p.confirmsAbsence || command.ConfirmsAbsence && !p.isClosed
 		p.acceptedLossCount = max(p.acceptedLossCount, command.AcceptedLossCount)
+	}
+	if command.AcceptsDecoded && !s.MayAddStripes() {
+		s.ledger.Stripes.AcceptUnrecovered()
 	}
 	return s.GetProgress()
 }

@@ -45,7 +45,7 @@ func (t *versionTable) mergeTimeline(page *protocol.MergeSurvivor) {
 // although their timeline is not known to include its origin. Such a copy must not be wiped, and is quarantined after AssumeFork.
 // Where they lack the TimelineID, an unconfirmed wipe of ref on holder shows that their timeline includes the copy.
 func (s *State) RequiresForkAssumption(holder protocol.PeerID, ref protocol.CopyRef, origin protocol.HistoryPoint) bool {
-	if !s.HasExtendedMetadata() || origin.History == 0 || s.ledger.Timeline.GetTimelineID(origin.Position) == origin.History {
+	if !s.HasExtendedMetadata() || origin.History == 0 || ref.Object.IsParity() || s.ledger.Timeline.GetTimelineID(origin.Position) == origin.History {
 		return false
 	}
 	known := s.versions.getSource(ref.Object)

@@ -79,6 +79,12 @@ func (s *State) mergePage(page *protocol.MergeSurvivor, mergeObjects func(merged
 		merged.logs, merged.forks, merged.uncomparedBelow = page.Logs, own.forks, own.uncomparedBelow
 	}
 	mergeObjects(&merged)
+	for _, known := range page.Objects {
+		for index := range known.Stripes {
+			s.ledger.Stripes.MergeStripe(&known.Stripes[index])
+		}
+	}
+	s.ledger.Stripes.MergeFormerHolders(page.FormerHolders)
 	own.mergeExceptions(page, &merged)
 	// The remaining metadata applies to every object, so it is valid only once all their exceptions have arrived.
 	if isLastPage(page) {
@@ -143,7 +149,7 @@ func (t *versionTable) listEndedVersions(id protocol.ObjectID, previous []protoc
 }
 
 func (t *versionTable) listRecordedIDs(page *protocol.MergeSurvivor) (ids []protocol.ObjectID) {
-	for current := range t.ledger.Records.IterateObjects(page.Start) {
+	for current := range t.ledger.Records.IterateDocuments(page.Start) {
 		if !isInPage(page, current.Label.Object) {
 			break
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/protocol"
 )
 
@@ -46,7 +47,8 @@ func (s *State) CreateMergePages(witness protocol.Member, format protocol.Format
 		page := builder.reserveSpace(object.Record.Label.Object, len(protocol.Encode(object)))
 		page.Objects = append(page.Objects, *object)
 	}
-	builder.pages[len(builder.pages)-1].HistorySpanEnds = first.HistorySpanEnds
+	last := builder.pages[len(builder.pages)-1]
+	last.HistorySpanEnds, last.FormerHolders = first.HistorySpanEnds, s.ledger.Stripes.ListFormerHolders()
 	return builder.pages
 }
 
@@ -68,7 +70,7 @@ func (b *mergePageBuilder) reserveSpace(nextID protocol.ObjectID, size int) *pro
 	return page
 }
 
-// listPageObjects returns every object that the ledger lists or its metadata names, in ID order.
+// listPageObjects returns every document that the ledger lists or its metadata names, in ID order.
 func (t *versionTable) listPageObjects() (sorted []*protocol.SurvivorObject) {
 	objects := map[protocol.ObjectID]*protocol.SurvivorObject{}
 	getObject := func(id protocol.ObjectID) *protocol.SurvivorObject {
@@ -77,8 +79,15 @@ func (t *versionTable) listPageObjects() (sorted []*protocol.SurvivorObject) {
 		}
 		return objects[id]
 	}
-	for current := range t.ledger.Records.IterateObjects(protocol.ObjectID{}) {
+	for current := range t.ledger.Records.IterateDocuments(protocol.ObjectID{}) {
 		getObject(current.Label.Object).Record = t.ledger.Records.BuildRecord(current)
+	}
+	for _, survivor := range t.ledger.Stripes.ListSurvivorStripes() {
+		last := slices.MaxFunc(survivor.Members, func(left, right protocol.ShardLocation) int {
+			return compareObjectIDs(left.Label.Object, right.Label.Object)
+		})
+		object := getObject(last.Label.Object)
+		object.Stripes = append(object.Stripes, survivor)
 	}
 	for id, versions := range t.quarantined {
 		getObject(id).KeptVersions = versions
@@ -136,8 +145,8 @@ func ValidateMergePage(
 	}
 	checkRecord := func(id protocol.ObjectID, record *protocol.Record) *protocol.Error {
 		switch {
-		case !isInPage(page, id) || !isLocal(id):
-			return protocol.NewError(protocol.CodeInvalid, "object %s is outside the page or the group", id)
+		case !isInPage(page, id) || !isLocal(id) || id.IsParity():
+			return protocol.NewError(protocol.CodeInvalid, "object %s is no document, or is outside the page or the group", id)
 		case record.Label.Object != id || record.Label.Version != 0 && record.Damage != protocol.CodeUnrecovered:
 			return protocol.NewError(protocol.CodeInvalid, "a version of object %s has object %s and damage %s, expected unrecovered", id, record.Label.Object, record.Damage)
 		case len(record.Name)+len(record.Attributes) == 0:
@@ -148,6 +157,9 @@ func ValidateMergePage(
 	}
 	for _, known := range page.Objects {
 		err = cmp.Or(err, checkRecord(known.Record.Label.Object, &known.Record))
+		for index := range known.Stripes {
+			err = cmp.Or(err, stripes.ValidateSurvivorStripe(&known.Stripes[index], isLocal))
+		}
 		for index := range known.KeptVersions {
 			err = cmp.Or(err, checkRecord(known.Record.Label.Object, &known.KeptVersions[index].Record))
 		}

@@ -11,6 +11,9 @@ import (
 // IsClosed reports whether the group refuses every read and write.
 func (s *State) IsClosed() bool { return s != nil && s.progress.isClosed }
 
+// MayAddStripes reports whether the ledger of a source replica may still be merged, which can add stripes, members and parity objects.
+func (s *State) MayAddStripes() bool { return s.IsClosed() || s.IsAwaitingWitness() }
+
 // MayLackRecords reports whether an unasked peer may have an object, so that the absence of its record proves nothing.
 func (s *State) MayLackRecords() bool { return s.IsRunning() && !s.progress.confirmsAbsence }
 
@@ -142,7 +145,7 @@ func (s *State) IsUnverified(label protocol.Label) bool {
 // IsQuarantined reports whether a copy must stay although its version is not the recorded one.
 // Only an inherited version can be, because a generation knows the outcome of each of its own stores.
 func (s *State) IsQuarantined(ref protocol.CopyRef, current *records.Object) bool {
-	if s == nil || s.phase == phaseWithoutMetadata || !isInherited(s.ledger, ref.Version) || current != nil && current.Label.Version == ref.Version {
+	if s == nil || s.phase == phaseWithoutMetadata || !isInherited(s.ledger, ref.Version) || ref.Object.IsParity() || current != nil && current.Label.Version == ref.Version {
 		return false
 	}
 	known := source{s.versions.metadata, s.versions.quarantined[ref.Object]}
@@ -163,6 +166,8 @@ func (s *State) AdjustCopyStatus(ref protocol.CopyRef, current *records.Object, 
 	switch {
 	case status == protocol.CopyStatusSpare && s.IsRunning() && current.Damage == protocol.CodeUnrecovered && isInherited(s.ledger, ref.Transfer):
 		return protocol.CopyStatusUnadopted
+	case status == protocol.CopyStatusObsolete && ref.Object.IsParity() && s.MayAddStripes() && isInherited(s.ledger, ref.Transfer):
+		return protocol.CopyStatusUnknown
 	case !s.IsQuarantined(ref, current):
 		return status
 	}

@@ -10,6 +10,7 @@
 //   - The last entries of a source replica may not have committed. They decide what is served, and never what is wiped.
 //   - decideVersions is the only function that chooses between versions. Its result does not depend on the order
 //     or the repetition of its sources, so a merge and an adoption can be interrupted and repeated.
+//   - A parity object has no versions to choose between, and is never quarantined. Package stripes has its rules.
 //   - A peer that has not been asked may have a newer version. The group is therefore closed to reads and writes
 //     until a RecordProgress opens it.
 //
@@ -22,6 +23,7 @@ import (
 
 	"custody/internal/core/ledger/outcomes"
 	"custody/internal/core/ledger/records"
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/ledger/timeline"
 	"custody/internal/core/ledger/transfers"
 	"custody/internal/protocol"
@@ -31,6 +33,7 @@ import (
 type Ledger struct {
 	Records        *records.Table
 	Transfers      *transfers.Table
+	Stripes        *stripes.Table
 	Requests, Keys *outcomes.Window
 	Timeline       *timeline.Timeline
 
@@ -115,12 +118,13 @@ func (s *State) BeginRecovery(replaced protocol.Generation, log protocol.LogSumm
 	for _, pending := range slices.Clone(s.ledger.Transfers.ListTransfers()) {
 		for index, id := range pending.Objects {
 			current := s.ledger.Records.FindObject(id)
-			if pending.Codes[index] == protocol.CodeOK && (current == nil || current.Label.Version < protocol.Version(pending.ID)) {
+			if pending.Codes[index] == protocol.CodeOK && !id.IsParity() && (current == nil || current.Label.Version < protocol.Version(pending.ID)) {
 				s.versions.metadata.undecided[protocol.CopyRef{Object: id, Transfer: pending.ID}] = true
 			}
 		}
 		s.ledger.Transfers.CloseTransfer(pending)
 	}
+	s.ledger.Stripes.BeginGeneration()
 }
 
 // MarkUncommitted keeps a version of the ending generation from being served, because the unconfirmed entries refuse or end it.

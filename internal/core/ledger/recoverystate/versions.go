@@ -71,6 +71,10 @@ func (t *versionTable) replaceRecord(current *records.Object, record *protocol.R
 		if record == nil || record.Label.Version != current.Label.Version || current.Damage != protocol.CodeUnrecovered {
 			t.ledger.ReleaseCopy(current)
 		}
+		if record != nil && record.Label.Version == current.Label.Version && record.Label.Digest == current.Label.Digest {
+			t.ledger.Records.ReplaceCopy(current, *record) // The version stays in its stripes.
+			return
+		}
 		t.ledger.Records.RemoveObject(current)
 	}
 	if record != nil {

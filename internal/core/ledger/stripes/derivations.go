@@ -202,7 +202,8 @@ func (t *Table) commitOutput(target *records.Object, label protocol.Label, begin
 		t.ledger.ReleaseCopy(target)
 	}
 	if !label.Object.IsParity() {
-		t.countRebuild(t.records.GetHolder(target))
+		t.rebuiltCount++
+		t.countFormerCopy(t.records.GetHolder(target))
 	}
 	beginEpoch(target, label)
 	t.HandleCopyChange(target)

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"custody/internal/core/ledger/records"
 	"custody/internal/protocol"
 )
 
@@ -66,9 +67,15 @@ func listByHolder[Value any](byHolder map[protocol.PeerID]Value) (values []Value
 	return values
 }
 
-// countRebuild notes that a document of holder gets a copy elsewhere. The list of unconfirmed wipes is too short for all of a holder's documents.
-func (t *Table) countRebuild(holder protocol.PeerID) {
-	t.rebuiltCount++
+// RecordRescue precedes the commit of a handoff in which the holder of target took no part. The source may be the output of an aborted rebuild.
+func (t *Table) RecordRescue(target *records.Object) {
+	if holder := t.records.GetHolder(target); t.missingHolders[holder].IsLost && !target.Label.Object.IsParity() {
+		t.countFormerCopy(holder)
+	}
+}
+
+// countFormerCopy notes that a document of holder gets a copy elsewhere. The list of unconfirmed wipes is too short for all of a holder's documents.
+func (t *Table) countFormerCopy(holder protocol.PeerID) {
 	t.formerHolders[holder] = protocol.FormerHolder{Holder: holder, RebuiltCount: t.formerHolders[holder].RebuiltCount + 1, LastRebuild: t.ledger.GetApplied()}
 }
 

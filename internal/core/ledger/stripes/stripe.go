@@ -36,6 +36,7 @@ type Health struct {
 	Members, Rows                   protocol.SlotSet // The slots with a live member, and those with a parity object. A slot can have both.
 	AvailableMembers, AvailableRows protocol.SlotSet // Those that have Available.
 	LostMembers, LostRows           protocol.SlotSet // Those that have Lost.
+	UnrecoveredMembers              protocol.SlotSet
 	EncoderRows                     protocol.SlotSet // Those that have never moved.
 	// SpareCount is the number of available shards beyond the columns, and may be negative. All rows on one encoder count as one shard.
 	SpareCount int8
@@ -54,9 +55,9 @@ func (s *Stripe) GetMissingSlots() protocol.SlotSet {
 // IsDecodable reports whether the available shards determine all others.
 func (s *Stripe) IsDecodable() bool { return s.hasEnoughShards(s.AvailableMembers, s.AvailableRows) }
 
-// IsLost reports whether the stripe would not decode even if every holder returned that is missing but not lost.
+// IsLost reports whether the stripe would not decode even if every holder returned that is marked as missing but not as lost.
 func (s *Stripe) IsLost() bool {
-	return !s.hasEnoughShards(s.Members&^s.LostMembers, s.Rows&^s.LostRows)
+	return !s.hasEnoughShards(s.Members&^s.LostMembers&^s.UnrecoveredMembers, s.Rows&^s.LostRows)
 }
 
 func (s *Stripe) hasEnoughShards(members, rows protocol.SlotSet) bool {
@@ -69,14 +70,14 @@ type Availability uint8
 // The degrees of availability.
 const (
 	Available Availability = iota
-	Missing                // Its holder is marked, or a recovery has not found the copy.
+	Missing                // Its holder is marked, or a recovery has not found the copy of a document.
 	Lost                   // The copy is damaged, or its holder is marked as lost.
 )
 
-// GetAvailability never returns Lost for an unrecovered record. Its version may have been deleted, so it must not be rebuilt.
+// GetAvailability never returns Lost for an unrecovered document. Its version may have been deleted, so it must not be rebuilt.
 func (t *Table) GetAvailability(source *records.Object) Availability {
 	switch mark, isMarked := t.missingHolders[t.records.GetHolder(source)]; {
-	case source.Damage == protocol.CodeUnrecovered:
+	case source.Damage == protocol.CodeUnrecovered && !source.Label.Object.IsParity():
 		return Missing
 	case source.Damage != protocol.CodeOK || mark.IsLost:
 		return Lost
@@ -103,6 +104,10 @@ func (t *Table) updateHealth(s *Stripe) {
 			available.AddSlot(slot)
 		case Lost:
 			lost.AddSlot(slot)
+		case Missing:
+			if shard.Damage == protocol.CodeUnrecovered {
+				health.UnrecoveredMembers.AddSlot(slot)
+			}
 		}
 		if shard.Label.IsOnEncoder() {
 			health.EncoderRows.AddSlot(slot)

@@ -40,6 +40,7 @@ type Table struct {
 	formerHolders    map[protocol.PeerID]protocol.FormerHolder
 	rebuiltCount     uint64
 	derivedByteCount uint64
+	lastErasure      protocol.Position
 
 	// unstriped has one bit for each records.Index, which is set for a document that is in no stripe.
 	unstriped      []uint64
@@ -47,7 +48,6 @@ type Table struct {
 
 	// These fields are not replicated state.
 	revision     uint64
-	lastErasure  protocol.Position
 	blockedSlots map[protocol.StripeID]protocol.SlotSet
 }
 
@@ -61,7 +61,7 @@ func NewTables(ledger Ledger) (*Table, *records.Table) {
 // GetRevision returns a number that grows with each change to the stripes, their health or the unstriped documents. An ordinary handoff is no such change.
 func (t *Table) GetRevision() uint64 { return t.revision }
 
-// GetLastErasure returns the position of the last entry since the ledger's snapshot that has erased a key, or zero.
+// GetLastErasure returns the position of the last entry that has erased a key, or zero.
 func (t *Table) GetLastErasure() protocol.Position { return t.lastErasure }
 
 // GetStripeCount includes the stripes whose first derivation is pending.
@@ -181,7 +181,7 @@ func (t *Table) HandleEndingVersion(ending *records.Object) {
 			t.removeStripe(s)
 		default:
 			t.removeMember(s, ending)
-			s.FirstDeleteAt = cmp.Or(s.FirstDeleteAt, t.ledger.GetEntryTime())
+			t.recordDelete(s)
 			t.updateHealth(s)
 		}
 	}
@@ -235,6 +235,12 @@ func (t *Table) removeMember(s *Stripe, document *records.Object) {
 	if document.Stripe == 0 {
 		t.setUnstriped(document, true)
 	}
+}
+
+// recordDelete notes that the key of a member must leave the log, and that its stripe must be replaced.
+func (t *Table) recordDelete(s *Stripe) {
+	// A generation begins without an entry, and so without a time.
+	s.FirstDeleteAt, t.lastErasure = cmp.Or(s.FirstDeleteAt, t.ledger.GetEntryTime(), 1), t.ledger.GetApplied()
 }
 
 func (t *Table) eraseColumn(erased *column) {
