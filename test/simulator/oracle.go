@@ -228,7 +228,7 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 		object.provisional = record.Label.GetRef()
 	}
 	o.observeVerification(record)
-	if !isInherited {
+	if !isInherited && !record.Label.Object.IsParity() {
 		object.storedVersion = record.Label.Version
 	}
 	o.checkSparesAreKept(record)

@@ -23,7 +23,7 @@ const (
 	failureEpochCount = 2
 	// It has failed to serve once minReporterCount encoders have said so, since one or two may have bad links themselves.
 	minReporterCount = 3
-	// If more than 1/overloadDivisor of the holders fail although they answer, the cause is an overload, and repair would add to it.
+	// If the holders that fail although they answer exceed 1/overloadDivisor of those with documents, the cause is an overload, and repair would add to it.
 	overloadDivisor = 4
 	// The durations of the marks advance in steps of 1/markStepCount of rebuild_after. A change of leader loses at most one step.
 	markStepCount = 24
@@ -141,13 +141,16 @@ func (a *absenceDetector) reviewHolders() (isMissing map[protocol.PeerID]bool) {
 	stalledEncoders, previous := a.collectStalledEncoders(maxHoldDuration), a.holders
 	a.holders, isMissing = make(map[protocol.PeerID]*holderState, len(loads)), map[protocol.PeerID]bool{}
 	var failing []protocol.PeerID
-	failingCount := 0
+	failingCount, documentHolderCount := 0, 0
 	for _, load := range loads {
 		state := previous[load.Holder]
 		if state == nil {
 			state = a.createState(load.Holder)
 		}
 		a.holders[load.Holder] = state
+		if load.ObjectCount > 0 {
+			documentHolderCount++
+		}
 		if now-state.reportedAt > compactionEpochCount*a.getPacedEpoch() {
 			state.reporters = nil
 		}
@@ -167,7 +170,7 @@ func (a *absenceDetector) reviewHolders() (isMissing map[protocol.PeerID]bool) {
 			}
 		}
 	}
-	if failingCount <= max(1, len(loads)/overloadDivisor) {
+	if failingCount <= max(1, documentHolderCount/overloadDivisor) {
 		for _, holder := range failing {
 			isMissing[holder] = true
 		}
