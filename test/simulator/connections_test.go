@@ -87,3 +87,48 @@ func TestSearchesWaitForTheirDialSlots(t *testing.T) {
 		}
 	})
 }
+
+// A sender that is starved of processor time sees what this holder sees: its connections are open, and no offer is answered.
+func TestHedgedOffersOnOpenConnectionsWaitForSlots(t *testing.T) {
+	t.Parallel()
+	const slotCount = 4
+	size := shape{peerCount: 30, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: 10 * time.Second}
+	runScript(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		var offerCount int
+		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+			offer, isOffer := message.(*protocol.Offer)
+			if isOffer && !offer.IsWithdrawn {
+				offerCount++
+			}
+			return isOffer
+		})
+		c.waitForCondition(2*size.epoch, "a handoff has started", func() bool { return offerCount > 0 })
+		// The hedges double every 700 ms, and a slot times out after twice that.
+		c.RunFor(2900 * time.Millisecond)
+		c.assertTrue(offerCount > slotCount && offerCount <= 2*slotCount, "the holder sent %d offers, expected %d to %d", offerCount, slotCount+1, 2*slotCount)
+	})
+}
+
+// On saturated processors every step of an exchange is slow, so an offer that dials takes three times as long as a request to a group.
+func TestSlowDialsDoNotMultiplyOffers(t *testing.T) {
+	t.Parallel()
+	size := sparseShape
+	size.groupCount, size.objectCount, size.epoch = 4, 400, time.Minute
+	runScriptWithConnections(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.Conditions.MaxLatency = 500 * time.Millisecond
+		c.RunFor(2 * size.epoch)
+		var offerCount, transferCount int
+		observeSend := observeOffers(c.ObserveSend, func(protocol.PeerID, *protocol.Offer) { offerCount++ })
+		c.ObserveSend = func(from *simnet.Process, to protocol.PeerID, envelope protocol.Envelope, size int) {
+			observeSend(from, to, envelope, size)
+			if isGroupRequest[*protocol.PrepareHandoff](nil, nil, envelope.Body.Message) && envelope.Body.Message.(*protocol.GroupRequest).Origin.ID == 0 {
+				transferCount++
+			}
+		}
+		c.RunFor(4 * size.epoch)
+		c.assertTrue(transferCount >= 20 && 10*offerCount <= 13*transferCount,
+			"%d transfers took %d offers, expected at least 20 transfers and at most 1.3 offers for each", transferCount, offerCount)
+	})
+}

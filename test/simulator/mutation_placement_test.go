@@ -14,6 +14,14 @@ var placementMutations = []mutation{
 		original: "NewCallQueue(dialSlotCount,", replacement: "NewCallQueue(1000,",
 	},
 	{
+		name: "hedges on open connections take no slot", file: "core/placement/search.go", tests: "HedgedOffersOnOpenConnections",
+		original: "isHedge := len(s.pending) > 1", replacement: "isHedge := false",
+	},
+	{
+		name: "a hedge allows for one round trip", file: "core/placement/search.go", tests: "SlowDialsDoNotMultiplyOffers",
+		original: "hedgeLatencyFactor = 6", replacement: "hedgeLatencyFactor = 0",
+	},
+	{
 		name: "any failed search halves its batch", file: "core/placement/search.go", tests: "KeepTheBatchWhole/timeout",
 		original: "case err != nil:", replacement: "case err != nil:\ns.result.LacksSpace = true",
 	},

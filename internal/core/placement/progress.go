@@ -14,6 +14,9 @@ const (
 	limitedDuration = time.Second
 	// toleratedLateness is the part of the grace period that a transfer may cost its receiver before a search looks for a faster one.
 	toleratedLateness = 5 * time.Second
+	// A backlog makes the loads uneven, so most peers would decline just when a handshake is dearest. A congested
+	// search raises its limit in bytes by congestedLimitFactor, to about 1.5 times the mean. The limit for uplinks stays.
+	congestedLimitFactor = 4.0 / 3
 )
 
 // Progress is what the choice of the next offer needs to know about its search.
@@ -22,6 +25,8 @@ type Progress struct {
 	OfferCount int
 	IsHurried  bool // The search has run for limitedDuration, or for half of its time limit.
 	MayExtend  bool // It has time and offers left for candidates beyond its first ones.
+	// IsCongested is set if replies are slow, and the search is not urgent.
+	IsCongested bool
 }
 
 // needsFasterPeer reports whether the transfer is too large for the uplink of every peer in declined, and time remains to find another.
@@ -51,6 +56,9 @@ func (p Progress) chooseShareLimit(ranked []Candidate, firstLimit protocol.Share
 	if !ranked[0].hasDeclined() {
 		if len(declined) == 0 && p.hasAskedEnough(nil) {
 			return protocol.ShareLimit{}
+		}
+		if p.IsCongested {
+			firstLimit.ByteCount = int64(min(congestedLimitFactor*float64(firstLimit.ByteCount), p.Scale.getByteCap()))
 		}
 		return firstLimit
 	}

@@ -13,6 +13,9 @@ import (
 const (
 	// offerHedgeDelay covers a dial and an answer. After it the offer also goes to further candidates.
 	offerHedgeDelay = 700 * time.Millisecond
+	// An offer that dials takes three round trips, whereas the reactor's latency is mostly that of one. A hedge before
+	// twice that time would usually duplicate an offer that is merely slow, so it also waits for hedgeLatencyFactor latencies.
+	hedgeLatencyFactor = 6
 	// searchTimeout is the wait for unresponsive candidates, from the start of the search, and covers two retransmissions of a SYN.
 	// An offer that starts late gets minOfferTimeout, which covers one.
 	searchTimeout   = 5 * time.Second
@@ -89,7 +92,8 @@ func (s *runningSearch) getProgress() Progress {
 	elapsed := s.Reactor.GetNow() - s.startedAt
 	return Progress{
 		Scale: s.Scale, OfferCount: len(s.asked), IsHurried: elapsed > cmp.Or(s.TimeLimit/2, limitedDuration),
-		MayExtend: elapsed < cmp.Or(s.TimeLimit/2, 2*searchTimeout) && len(s.asked) < maxExtendedOfferCount,
+		MayExtend:   elapsed < cmp.Or(s.TimeLimit/2, 2*searchTimeout) && len(s.asked) < maxExtendedOfferCount,
+		IsCongested: s.Reactor.IsCongested() && !s.isUrgent(),
 	}
 }
 
@@ -127,6 +131,20 @@ func (s *runningSearch) updateCandidates(progress Progress) (isGoodEnough bool) 
 	return !isPremature && (len(unasked) > 0 || !progress.needsFasterPeer(declined))
 }
 
+// isUrgent reports whether the search may spend offers to save time. A store's client waits, and the leader's window already bounds
+// the searches. An evacuation must pass many silent peers in a split, so it is urgent unless slow replies show an overload.
+func (s *runningSearch) isUrgent() bool {
+	return s.Offer.Purpose == protocol.PurposeStore || s.Offer.Purpose == protocol.PurposeEvacuation && !s.Reactor.IsCongested()
+}
+
+func (s *runningSearch) getHedgeDelay() time.Duration {
+	delay := s.Reactor.ScaleTimeout(offerHedgeDelay)
+	if s.isUrgent() {
+		return delay
+	}
+	return max(delay, hedgeLatencyFactor*s.Reactor.GetLatency())
+}
+
 func (s *runningSearch) startNextOffer() {
 	progress := s.getProgress()
 	if !s.updateCandidates(progress) {
@@ -138,10 +156,9 @@ func (s *runningSearch) startNextOffer() {
 	candidate, offer := s.Candidates[0], s.Offer
 	offer.ShareLimit = progress.chooseShareLimit(s.Candidates, offer.ShareLimit)
 	s.Candidates, s.asked, s.pending = s.Candidates[1:], append(s.asked, candidate.ID), append(s.pending, candidate)
-	// A store's client waits, and the leader's window already bounds the searches.
-	// An evacuation must pass many silent peers in a split, so it waits for a slot only while slow replies show an overload.
-	isUrgent := offer.Purpose == protocol.PurposeStore || offer.Purpose == protocol.PurposeEvacuation && !s.Reactor.IsCongested()
-	if isUrgent || candidate.hasDeclined() || s.Reactor.IsConnected(candidate.ID) {
+	// A starved sender gets no reply, so its latency does not show the overload. Only the slots then bound its hedges.
+	isHedge := len(s.pending) > 1
+	if s.isUrgent() || !isHedge && (candidate.hasDeclined() || s.Reactor.IsConnected(candidate.ID)) {
 		s.sendOffer(candidate, &offer, func() {})
 		return
 	}
@@ -159,7 +176,12 @@ func (s *runningSearch) sendOffer(candidate Candidate, offer *protocol.Offer, re
 		return
 	}
 	if s.acceptedCount == 0 {
-		s.hedgeTimer.Reset(r.ScaleTimeout(offerHedgeDelay))
+		s.hedgeTimer.Reset(s.getHedgeDelay())
+	}
+	// A receiver declines if its replies are far slower than SenderLatency. While an overload spreads, every latency
+	// has grown by the time that an offer arrives, so a congested sender asks for no such comparison.
+	if offer.Purpose != protocol.PurposeStore && !r.IsCongested() {
+		offer.SenderLatency = r.GetLatency()
 	}
 	timeout := max(s.startedAt+r.ScaleTimeout(searchTimeout)-r.GetNow(), r.ScaleTimeout(minOfferTimeout))
 	endOffer := s.History.recordOffer(candidate.ID)
