@@ -39,3 +39,33 @@ With 8 connected peers, 3,000 objects each and 0.025 cores, a transfer in the fi
 An overloaded archive still sends 2.1 offers for each transfer instead of 1.3, because uneven backlogs make more receivers decline. [connections.md](connections.md) has an attempt to cut those.
 A rotation that finds most of its candidates silent, and does not yet suspect them, asks about three a second.
 That made an evacuation beside 33 silent receivers of 36 take 48 and 63 s instead of 6.7 s, so an evacuation waits for a slot only while replies are slow.
+
+## The loop returned
+
+The quota test failed once in a full suite: 3.6 offers for each transfer, 51 failed dials, and 365 objects a second instead of 664. A trace of every offer showed three causes.
+In the epoch after the pause, 650 transfers took 1,700 offers.
+
+| Cause | Offers | Rule now |
+|---|---|---|
+| Hedges, and the offers that followed their refusals. The delay was 2.3 latencies, but an offer that dials took 2 in the median and 4.5 at the 90th percentile. | 890 | A hedge waits for 6 latencies, unless its search is urgent. |
+| Among those, one starved sender's. It got no reply, so its latency stayed at 39 ms. Its connections were open, so its hedges took no slot. | Up to 20 in a search | Every hedge takes a slot. |
+| Refusals for load, because a backlog makes the loads uneven. | 460 | A congested search accepts 1.5 instead of 1.15 times the mean. The limit for uplinks stays. |
+| Refusals by receivers that seemed three times as slow as the sender. They compared with the latency from the start of the search, seconds earlier. | 230 | The latency is read for each offer, and a congested sender omits it. |
+
+The next runs have 32 peers that dial for every offer and need 0.3 cores. They ran side by side on four cores, beside other work. A cell has one figure for each run.
+
+| | Before | Hedges only | Refusals only, with the limit at the cap | Both |
+|---|---|---|---|---|
+| Epoch after the pause, 0.4 cores: offers for a transfer | 2.5, 2.8, 3.4 | 1.9 | 1.7 | 1.3, 1.2 |
+| Objects/s, the pause included | 387, 335, 270 | 342 | 416 | 433, 427 |
+| Oldest hold at its end, s | 28, 82, 87 | 91 | 28 | 27, 27 |
+| Three epochs at 0.2 cores: offers for a transfer | 2.1, 1.9, 1.9 | | 1.8 | 1.2, 1.2 |
+| Objects/s | 472, 532, 573 | | 505 | 550, 553 |
+| Fullest peer that answered, MB; the mean is 2.6 | 4.8, 4.5, 5.0 | 4.6 | 5.8 | 5.0, 5.2 |
+
+A backlog now clears in one epoch. Below the steady load the throughput is about the same, because offers are a small part of a transfer's cost.
+
+**The test was also wrong.** It calibrated its quota in one epoch, and allowed 1.3 times that for the next four minutes. On this virtual machine the same steady work,
+with no quota and 1.3 offers a transfer, took from 368 to 620 µs an object within ten minutes, depending on what else ran. In the failed run a transfer took 26 ms
+in the calibration, and 44 ms with only 0.7 more offers. No system passes with less than its steady load, and a calibration at a dear moment made the test lenient.
+The quota now follows an equal archive that runs beside the limited one.

@@ -48,6 +48,8 @@ type Options struct {
 	ConfigurePeers func(peers []*Peer)
 	// Weight is the number of idle peers whose load equals that of the test. The default is PeerCount.
 	Weight int
+	// IsReserved is for a test with several archives, which has called ReservePeers for all of them.
+	IsReserved bool
 	// InitBinary, if not empty, is the executable of another release, whose init command creates the archive.
 	InitBinary string
 
@@ -78,7 +80,9 @@ func Start(t testing.TB, options Options) *Cluster {
 	if options.Parity {
 		config.Parity = admin.ParityOn
 	}
-	ReservePeers(t, cmp.Or(options.Weight, config.PeerCount))
+	if !options.IsReserved {
+		ReservePeers(t, cmp.Or(options.Weight, config.PeerCount))
+	}
 	directory, err := os.MkdirTemp("", "custody-test-")
 	testassert.RequireNoError(t, err)
 	c := &Cluster{t: t, directory: directory}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -34,8 +35,9 @@ func TestPeersUnderAProcessorQuotaRecoverFromAPause(t *testing.T) {
 	})
 	t.Run("a new connection for each offer", func(t *testing.T) {
 		t.Parallel()
-		binaryPath := buildBinaryThatDialsEachOffer(t)
-		useBinary := func(peers []*testcluster.Peer) { testcluster.UseBinary(binaryPath, peers...) }
+		// The build follows the reservation of the peers, so that this long test does not queue behind all the short ones.
+		getBinaryPath := sync.OnceValue(func() string { return buildBinaryThatDialsEachOffer(t) })
+		useBinary := func(peers []*testcluster.Peer) { testcluster.UseBinary(getBinaryPath(), peers...) }
 		if steady := expectRecoveryUnderQuota(t, testcluster.Options{PeerCount: 32, ConfigurePeers: useBinary}, 600); steady.dialShare < 0.95 {
 			t.Errorf("%.0f%% of the offers needed a handshake, expected all", 100*steady.dialShare)
 		}
@@ -43,26 +45,36 @@ func TestPeersUnderAProcessorQuotaRecoverFromAPause(t *testing.T) {
 }
 
 // expectRecoveryUnderQuota pauses all peers, and then gives them quotaFactor times their steady processor load. It returns the steady state.
+//
+// The processor time of equal work varies by more than quotaFactor with the machine's other load, as journal/overload-loop.md shows.
+// The quota therefore follows the load of an equal reference archive, which is neither paused nor limited.
 func expectRecoveryUnderQuota(t *testing.T, options testcluster.Options, objectsPerPeer int) (steady epochResult) {
 	const quotaFactor, pauseDuration, recoveryEpochCount, timelyEpochCount = 1.3, 45 * time.Second, 4, 3
-	options.Epoch = *overloadEpoch
-	c := testcluster.Start(t, options)
-	c.PutDocuments(testcluster.GenerateDocuments("overload/document", options.PeerCount*objectsPerPeer, 4096))
+	testcluster.ReservePeers(t, 2*options.PeerCount)
+	options.Epoch, options.IsReserved = *overloadEpoch, true
+	reference, c := testcluster.Start(t, options), testcluster.Start(t, options)
+	documents := testcluster.GenerateDocuments("overload/document", options.PeerCount*objectsPerPeer, 4096)
+	reference.PutDocuments(documents)
+	c.PutDocuments(documents)
+	getReferenceLoad := trackProcessorLoad(reference, options.Epoch)
 	meter := &epochMeter{t: t, cluster: c, epoch: options.Epoch}
 	meter.totals = meter.collectTotals()
 	meter.measureEpoch("warm-up")
 	meter.measureEpoch("warm-up")
 	steady = meter.measureEpoch("steady")
+	steadyReferenceLoad := getReferenceLoad()
+	getQuota := func() float64 { return quotaFactor * steady.coreCount * getReferenceLoad() / steadyReferenceLoad }
 
 	c.PausePeers(c.GetPeers()...)
 	time.Sleep(pauseDuration)
-	defer limitProcessorTime(c, quotaFactor*steady.coreCount)()
+	defer limitProcessorTime(c, getQuota)()
 	for range recoveryEpochCount {
 		meter.measureEpoch("recovery")
 	}
 	var meanRate float64
 	for range timelyEpochCount {
 		actual := meter.measureEpoch("timely")
+		t.Logf("the quota is %.2f cores", getQuota())
 		meanRate += actual.handoffRate / timelyEpochCount
 		if limit := options.Epoch + protocol.GracePeriod; actual.overdueCount > 0 || actual.oldestHoldDuration > limit {
 			t.Errorf("%d objects are overdue and the oldest hold is %s, expected 0 and at most %s", actual.overdueCount, actual.oldestHoldDuration, limit)
@@ -196,11 +208,30 @@ func sumProcessorTime(peers []*testcluster.Peer) (sum time.Duration) {
 	return sum
 }
 
-// limitProcessorTime resumes the peers, and gives them coreCount cores together until stop is called. As a cgroup would,
+// trackProcessorLoad returns a function that gives the cores which the peers have used during the last window. It is valid after one window.
+func trackProcessorLoad(c *testcluster.Cluster, window time.Duration) (getCoreCount func() float64) {
+	type sample struct {
+		time          time.Time
+		processorTime time.Duration
+	}
+	var samples []sample
+	var coreCount atomic.Value
+	c.RepeatInBackground(1, time.Second, func(context.Context, int) {
+		latest := sample{time.Now(), sumProcessorTime(c.GetPeers())}
+		for len(samples) > 1 && latest.time.Sub(samples[1].time) >= window {
+			samples = samples[1:]
+		}
+		samples = append(samples, latest)
+		coreCount.Store((latest.processorTime - samples[0].processorTime).Seconds() / latest.time.Sub(samples[0].time).Seconds())
+	})
+	return func() float64 { return coreCount.Load().(float64) }
+}
+
+// limitProcessorTime resumes the peers, and gives them getCoreCount cores together until stop is called. As a cgroup would,
 // it stops them all for the rest of a period once they have used its quota, and carries no unused time over. It needs no privilege.
-func limitProcessorTime(c *testcluster.Cluster, coreCount float64) (stop func()) {
+func limitProcessorTime(c *testcluster.Cluster, getCoreCount func() float64) (stop func()) {
 	const period, pollInterval = 200 * time.Millisecond, 10 * time.Millisecond
-	peers, quota := c.GetPeers(), time.Duration(coreCount*float64(period))
+	peers := c.GetPeers()
 	signalPeers := func(signal syscall.Signal) {
 		// A fixed order would give the first peers more time.
 		for _, index := range rand.Perm(len(peers)) {
@@ -210,6 +241,7 @@ func limitProcessorTime(c *testcluster.Cluster, coreCount float64) (stop func())
 	signalPeers(syscall.SIGCONT)
 	limit, endsAt := sumProcessorTime(peers), time.Now()
 	return c.RepeatInBackground(1, 0, func(context.Context, int) {
+		quota := time.Duration(getCoreCount() * float64(period))
 		limit, endsAt = min(limit, sumProcessorTime(peers))+quota, endsAt.Add(period)
 		for time.Now().Before(endsAt) && sumProcessorTime(peers) < limit {
 			time.Sleep(pollInterval)
