@@ -136,7 +136,7 @@ func (e *evacuation) waitForCompletion(ctx context.Context) error {
 		if progress.IsRunning {
 			lastAlive = time.Now()
 		}
-		isStopped := !progress.IsRunning && progress.Obstacle != volunteer.ObstacleUnresponsive && time.Since(lastAlive) > peerStartTimeout
+		isStopped := !progress.IsRunning && !progress.IsAwaitingProcess() && time.Since(lastAlive) > peerStartTimeout
 		switch {
 		case err != nil:
 			return err
@@ -292,7 +292,9 @@ func (e *evacuation) describeProgress(progress volunteer.Progress) string {
 
 func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
 	switch {
-	case !progress.IsRunning && progress.Obstacle != volunteer.ObstacleUnresponsive:
+	case progress.Obstacle == volunteer.ObstaclePaused:
+		return "The peer was paused by your limits, and is starting."
+	case !progress.IsRunning && !progress.IsAwaitingProcess():
 		return fmt.Sprintf("The peer is NOT RUNNING, so nothing can be sent. Start it with `%s`.", e.flag.formatCommand("peer"))
 	case progress.Obstacle == volunteer.ObstacleUnresponsive:
 		return fmt.Sprintf("The peer does not respond. If that lasts, stop it and start it again with `%s`.", e.flag.formatCommand("peer"))

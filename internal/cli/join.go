@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"custody/internal/base/units"
+	"custody/internal/peer/allowance"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
 )
@@ -76,7 +78,7 @@ func runJoin(app *application, options *joinOptions) error {
 
 Each document moves on after %s, unless the administrator changes that.
 `+costHeading+`:
-  network  %s up and as much down, day and night (%s each way a month)
+  network  %s up and as much down, while the peer runs (%s each way a month)
   disk     %s written a day
 
 Your router needs no setup. Forwarding TCP port %s to this machine helps the archive, but is optional.
@@ -95,11 +97,17 @@ func estimateCost(settings datadir.Config, epoch time.Duration) joinReport {
 	if uploadable := float64(settings.MaxUpload) * epoch.Seconds(); uploadable > 0 && (heldBytes == 0 || uploadable < heldBytes) {
 		heldBytes = uploadable
 	}
+	if settings.MaxMonthlyTraffic > 0 {
+		now := time.Now()
+		monthStart := time.Date(now.Year(), now.Month(), 1, 0, 0, 0, 0, now.Location())
+		affordable := float64(settings.GetLimits().GetLoadLimit(monthStart, allowance.Usage{}, epoch))
+		heldBytes = min(cmp.Or(heldBytes, affordable), affordable)
+	}
 	report := joinReport{Listen: settings.Listen, EpochSeconds: epoch.Seconds(), IsLimit: heldBytes > 0}
 	if !report.IsLimit {
 		heldBytes = float64(referenceLoad)
 	}
 	rate := heldBytes / epoch.Seconds()
-	report.HeldBytes, report.BytesPerSecond, report.DiskWriteBytesPerDay = int64(heldBytes), int64(rate), int64(rate*(24*time.Hour).Seconds())
+	report.HeldBytes, report.BytesPerSecond, report.DiskWriteBytesPerDay = int64(heldBytes), int64(rate), int64(rate*(24*time.Hour).Seconds()*settings.ActiveHours.GetDayShare())
 	return report
 }

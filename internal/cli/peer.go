@@ -16,12 +16,13 @@ import (
 	"custody/internal/base/units"
 	"custody/internal/operator/localarchive"
 	"custody/internal/peer"
+	"custody/internal/peer/allowance"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
 )
 
 const (
-	// defaultStopTimeout covers 667 MB on an uplink of 10 Mbit/s. TimeoutStopSec in packaging/custody.service must exceed it.
+	// defaultStopTimeout covers 667 MB on an uplink of 10 Mbit/s. TimeoutStopSec in both files custody.service must exceed it.
 	defaultStopTimeout   = 10 * time.Minute
 	stopProgressInterval = 2 * time.Second
 )
@@ -40,9 +41,11 @@ func newPeerCommand(app *application) *cobra.Command {
 		Short: "Run the peer",
 		Long: `Run the peer, and print a line that starts with "ready". Flags override peer.toml in the data directory.
 
-On SIGTERM or Ctrl-C the peer hands off documents for as long as that makes progress, and for at most
+On SIGTERM or Ctrl-C the peer hands off documents and witness seats for as long as that makes progress, and for at most
 --stop-timeout. A second signal ends it at once. Documents that stay cannot be read until it runs again.
-SIGHUP stops it in the same way, with exit code 1.`,
+SIGHUP stops it in the same way, with exit code 1.
+
+Outside its active hours, and once its monthly traffic is used up, the peer hands off, prints "paused" and waits.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runPeer(command, app, &options) },
 	}
@@ -79,24 +82,23 @@ func runPeer(command *cobra.Command, app *application, options *peerOptions) err
 		defer signal.Stop(hangups)
 	}
 	logger := app.createLogger(options.logLevel)
-	running, err := peer.Start(peer.Config{
+	err = peer.Serve(command.Context(), peer.Config{
 		Directory: directory, Settings: settings, StopTimeout: options.stopTimeout, Logger: logger,
-		AbortStop: secondSignal, OnStopProgress: app.newStopPrinter(logger),
+		AbortStop: secondSignal, OnStopProgress: app.newStopPrinter(logger), OnStart: app.printPeerStart,
+		OnPause: func(pause allowance.Pause) { _ = app.printLine("%s", pause) }, // The output of a service never fails.
 	})
-	if err != nil {
-		return err
-	}
-	record := running.GetRecord()
-	if record.State != protocol.PeerActive {
-		app.printNotice("This peer's recorded state is %s, so it hands off everything and accepts nothing.", record.State)
-	}
-	_ = app.printLine("ready: peer %s at %s", record.ID, record.Address) // The output of a service never fails.
-	err = running.Run(command.Context())
 	if err == nil && len(hangups) > 0 {
 		// A hangup is no stop request, so the exit code makes a service manager start the peer again.
 		return newExitError(exitFailure, errorInterrupted, "the peer has stopped after SIGHUP: start it again")
 	}
 	return err
+}
+
+func (a *application) printPeerStart(record protocol.PeerRecord) {
+	if record.State != protocol.PeerActive {
+		a.printNotice("This peer's recorded state is %s, so it hands off everything and accepts nothing.", record.State)
+	}
+	_ = a.printLine("ready: peer %s at %s", record.ID, record.Address) // The output of a service never fails.
 }
 
 // checkPeerUser keeps root from running the peer of another user. That user could not open the files that it creates, and
@@ -165,6 +167,10 @@ func (o *peerOptions) overrideSettings(flags *pflag.FlagSet, settings *datadir.C
 			settings.MaxStorage = o.overrides.MaxStorage
 		case "max-upload":
 			settings.MaxUpload = o.overrides.MaxUpload
+		case "max-monthly-traffic":
+			settings.MaxMonthlyTraffic = o.overrides.MaxMonthlyTraffic
+		case "active-hours":
+			settings.ActiveHours = o.overrides.ActiveHours
 		case "stable-contact":
 			settings.IsStableContact = o.overrides.IsStableContact
 		case "metrics":

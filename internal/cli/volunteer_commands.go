@@ -15,7 +15,7 @@ const dataDirectoryVariable = "CUSTODY_DATA_DIR"
 func newVolunteerCommands(app *application) []*cobra.Command {
 	return []*cobra.Command{
 		newJoinCommand(app), newPeerCommand(app), newDoctorCommand(app),
-		newDangerCommand(app), newLeaveCommand(app), newInspectCommand(app),
+		newDangerCommand(app), newLeaveCommand(app), newInspectCommand(app), newServiceCommand(app),
 	}
 }
 
@@ -59,6 +59,8 @@ func addSettingFlags(flags *pflag.FlagSet, settings *datadir.Config) {
 	flags.StringVar(&settings.Advertise, "advertise", settings.Advertise, "`host:port` that others dial (default: this peer's address as others see it)")
 	flags.Var(&settings.MaxStorage, "max-storage", "most disk space for copies, such as 10GB; 0 means no limit")
 	flags.Var(&settings.MaxUpload, "max-upload", "upload limit, such as 20Mbit/s, which danger lifts; 0 means no limit")
+	flags.Var(&settings.MaxMonthlyTraffic, "max-monthly-traffic", "most traffic in a calendar month, up and down together, such as 100GB, which danger lifts; 0 means no limit")
+	flags.Var(&settings.ActiveHours, "active-hours", "local hours in which the peer runs, such as 22:00-07:00, which danger lifts (default: always)")
 	flags.BoolVar(&settings.IsStableContact, "stable-contact", settings.IsStableContact, "answer members that know only this peer's address; only for a peer whose address is no secret")
 	flags.StringVar(&settings.Metrics, "metrics", settings.Metrics, "`address` of the Prometheus endpoint; on loopback it also serves pprof")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"custody/internal/base/units"
 	"custody/internal/peer/control"
 	"custody/internal/protocol"
 )
@@ -76,6 +77,11 @@ func (p *Peer) createReport() control.Report {
 	}
 	if err := cmp.Or(p.disk.wipeErr, p.disk.witnessLogErr, p.tableSaver.reductionErr); err != nil {
 		report.WriteError = err.Error()
+	}
+	if limit := p.config.Settings.MaxMonthlyTraffic; limit > 0 {
+		report.Traffic = &control.Traffic{
+			Limit: limit, Used: units.Size(p.limitMonitor.usedByteCount.Load()), LoadLimit: units.Size(p.limitMonitor.loadLimit.Load()),
+		}
 	}
 	copies := p.node.Holder.GetStatus()
 	report.DamagedLabelCount = copies.DamagedLabelCount

@@ -165,7 +165,7 @@ func (p *Peer) checkDisk() error {
 // copyStore implements holder.Store.
 type copyStore struct{ peer *Peer }
 
-func (s copyStore) GetAvailableBytes() int64 { return s.peer.disk.store.GetAvailableBytes() }
+func (s copyStore) GetAvailableBytes() int64 { return s.peer.getAvailableBytes() }
 
 func (s copyStore) Wipe(group protocol.GroupID, copies []protocol.CopyRef, done func(error)) {
 	s.peer.runInBackground(func() error { return s.peer.stopIfVanished(s.peer.disk.store.Wipe(group, copies)) }, func(err error) {

@@ -24,6 +24,7 @@ import (
 	"custody/internal/core/reactor"
 	"custody/internal/network/eventloop"
 	"custody/internal/network/transport"
+	"custody/internal/peer/allowance"
 	"custody/internal/peer/control"
 	"custody/internal/peer/reachability"
 	"custody/internal/protocol"
@@ -47,6 +48,9 @@ type Config struct {
 	AbortStop <-chan struct{}
 	// OnStopProgress, if not nil, runs repeatedly during those handoffs, on the goroutine of Run.
 	OnStopProgress func(StopProgress)
+	// Serve calls OnStart after each start, and OnPause at the beginning of each pause.
+	OnStart func(protocol.PeerRecord)
+	OnPause func(allowance.Pause)
 }
 
 // Peer is a running peer.
@@ -60,11 +64,12 @@ type Peer struct {
 	host         *eventloop.Host
 	reachability *reachability.Monitor
 	shaper       *transport.Shaper
+	limitMonitor *limitMonitor
 
 	streamedByteCount   atomic.Uint64 // Of all outgoing transfers, finished or not.
 	outgoingStreamCount atomic.Int64
 
-	// lifetime ends when the peer must stop. Its cause is errLeft, a failure, or the cancellation by close.
+	// lifetime ends when the peer must stop. Its cause is errLeft, errPaused, a failure, or the cancellation by close.
 	lifetime context.Context
 	stop     context.CancelCauseFunc
 	tasks    sync.WaitGroup // Background work. Only events and Start add to it.
@@ -114,7 +119,7 @@ func (p *Peer) startServices() (err error) {
 	if p.departureRevision, err = computeDepartureRevision(p.disk.Invitation.Credentials); err != nil {
 		return err
 	}
-	p.stateSince = p.disk.GetStateTime()
+	p.stateSince, p.limitMonitor = p.disk.GetStateTime(), newLimitMonitor(p)
 	p.control = control.NewServer(p.disk.Path, p.answerControlRequest)
 	p.table = contents.table
 	if err := p.refuseDuplicateStart(); err != nil {
@@ -201,7 +206,9 @@ func (p *Peer) createNode(self protocol.PeerRecord, contents *diskContents) (*no
 		Reactor: p.host.Reactor, Table: p.table, Self: self,
 		WitnessLog: p.startWitnessLog(), WitnessRecords: contents.witnessRecords, VolatileWatermarks: p.disk.watermarks,
 		Store: copyStore{p}, Batches: contents.batches, RecoveryDisk: recoveryDisk{p}, Generations: generations,
-		Streamer: streamer{p}, MaxUploadRate: int64(p.config.Settings.MaxUpload), UplinkEstimate: p.savedEstimate, Uptime: p.disk.ReadUptime(),
+		Streamer: streamer{p}, UplinkEstimate: p.savedEstimate, Uptime: p.disk.ReadUptime(),
+		MaxUploadRate:  chooseLowerRate(int64(p.config.Settings.MaxUpload), p.limitMonitor.limits.GetUploadCeiling()),
+		MeanUploadRate: p.limitMonitor.limits.GetMeanUploadRate(),
 	}
 	created, err := node.New(config)
 	if err != nil {
@@ -250,9 +257,12 @@ func (p *Peer) GetRecord() (record protocol.PeerRecord) {
 	return record
 }
 
-// Run serves until ctx ends, the peer has left the archive, or its disk fails, and then releases everything.
+// Run serves until ctx ends, a pause is due, the peer has left the archive, or its disk fails, and then releases everything.
 // After ctx ends it hands off leaderships, seats and copies for at most StopTimeout.
 func (p *Peer) Run(ctx context.Context) error {
+	ctx, beginStop := context.WithCancel(ctx)
+	defer beginStop()
+	p.tasks.Go(func() { p.limitMonitor.watchLimits(beginStop) })
 	select {
 	case <-ctx.Done():
 		p.handOffWork()
@@ -261,6 +271,8 @@ func (p *Peer) Run(ctx context.Context) error {
 	failure := context.Cause(p.lifetime)
 	if errors.Is(failure, errLeft) {
 		p.logger.Info("this peer has left the archive")
+	}
+	if errors.Is(failure, errLeft) || errors.Is(failure, errPaused) {
 		failure = nil
 	}
 	return cmp.Or(failure, p.close())
@@ -279,6 +291,7 @@ func (p *Peer) close() (err error) {
 	if p.node != nil {
 		p.tableSaver.saveFinalTable()
 		p.saveUptime(p.node.GetUptime())
+		p.limitMonitor.saveFinalUsage()
 	}
 	if p.disk != nil {
 		err = errors.Join(err, p.disk.close())

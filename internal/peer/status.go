@@ -46,7 +46,7 @@ func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
 			DisqualifiedCount: replicas.DisqualifiedCount,
 		},
 		Holder: protocol.HolderCounters{
-			CopyCount: copies.CopyCount, ByteCount: copies.ByteCount, AvailableByteCount: p.disk.store.GetAvailableBytes(),
+			CopyCount: copies.CopyCount, ByteCount: copies.ByteCount, AvailableByteCount: p.getAvailableBytes(),
 			UnconfirmedCount: copies.UnconfirmedCount, DamagedCount: len(copies.Damaged),
 			ActiveHandoffCount: copies.ActiveHandoffCount, BlockedGroupCount: copies.BlockedGroupCount,
 			LacksReceiver: copies.LacksReceiver, UploadRate: copies.UploadRate, OldestHoldDuration: copies.OldestHoldDuration,

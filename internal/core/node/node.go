@@ -40,7 +40,9 @@ type Config struct {
 	Generations  protocol.SavedGenerations
 
 	// MaxUploadRate is in bytes per second, or 0 for no limit.
-	MaxUploadRate  int64
+	MaxUploadRate int64
+	// MeanUploadRate is what the volunteer's monthly traffic allows in the long run, or 0 for no limit. It affects only the choice of witnesses.
+	MeanUploadRate int64
 	UplinkEstimate bandwidth.Estimate
 	Uptime         membership.Uptime
 }
@@ -56,7 +58,7 @@ type Node struct {
 	reactor       *reactor.Reactor
 	table         *directory.Table
 	standing      *standing.Monitor
-	maxUploadRate int64
+	uploadLimits  []int64
 	uptime        membership.Uptime
 	stopStartedAt reactor.Instant
 }
@@ -70,7 +72,7 @@ func New(config Config) (*Node, error) {
 	}
 	n := &Node{
 		reactor: config.Reactor, table: config.Table, Witness: witnessService, Router: routing.New(config.Reactor, config.Table),
-		maxUploadRate: config.MaxUploadRate, uptime: config.Uptime,
+		uploadLimits: []int64{config.MaxUploadRate, config.MeanUploadRate}, uptime: config.Uptime,
 	}
 	// The first record has the traits, because the traffic of its replicas may soon keep a slow peer from spreading a second.
 	n.updateTraits(&config.Self, config.UplinkEstimate.Uplink)

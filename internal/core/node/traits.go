@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"custody/internal/core/membership"
@@ -10,16 +11,13 @@ import (
 // traitCheckInterval is shorter than the time that a group takes to move a replica.
 const traitCheckInterval = 10 * time.Second
 
-// isUplinkSlow takes the volunteer's limit and the measured rate, each of which is zero if it does not limit the peer.
-func isUplinkSlow(maxUploadRate, measuredRate int64) bool {
-	isSlow := func(rate int64) bool { return rate > 0 && rate < protocol.MinWitnessUplink }
-	return isSlow(maxUploadRate) || isSlow(measuredRate)
-}
+// isRateSlow takes a limit or a measured rate, which is zero if it does not limit the peer.
+func isRateSlow(rate int64) bool { return rate > 0 && rate < protocol.MinWitnessUplink }
 
 // updateTraits records the peer's presence, and sets the traits of record by which leaders choose witnesses.
 func (n *Node) updateTraits(record *protocol.PeerRecord, measuredRate int64) {
 	n.uptime.RecordPresence(n.reactor.Clock.GetWallTime())
-	record.SetSlowUplink(isUplinkSlow(n.maxUploadRate, measuredRate))
+	record.SetSlowUplink(isRateSlow(measuredRate) || slices.ContainsFunc(n.uploadLimits, isRateSlow))
 	record.SetLongUptime(n.uptime.IsLong())
 }
 

@@ -8,6 +8,7 @@ package control
 import (
 	"time"
 
+	"custody/internal/base/units"
 	"custody/internal/protocol"
 )
 
@@ -26,6 +27,10 @@ type Request struct {
 
 // Report describes a running peer.
 type Report struct {
+	// Pause, if not empty, tells why and how long the peer waits for the volunteer's limits. No other field is set then.
+	Pause   string
+	Traffic *Traffic // Nil without a monthly limit.
+
 	Status             protocol.PeerStatus
 	IsAlerted          bool // The administrator has put the peer in danger.
 	IsDraining         bool // By an order of the administrator.
@@ -41,6 +46,12 @@ type Report struct {
 	WriteError         string        // Of the last wipe, write of the witness log or removal of addresses, or empty.
 	HasSegmentLimit    bool          // The peer has detected an MTU black hole.
 	Observations       []Observation // Only with CheckReachability.
+}
+
+// Traffic describes the current month.
+type Traffic struct {
+	Limit, Used units.Size
+	LoadLimit   units.Size // The most that the peer may hold with the remainder.
 }
 
 // DamagedCopy is a copy that cannot be handed off.

@@ -72,7 +72,11 @@ func (d Diagnosis) GetVerdict() health.Verdict {
 // Diagnose checks a data directory and its peer. The network and the clock can be checked only while the peer runs.
 func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diagnosis, err error) {
 	report, reportErr := control.GetReport(ctx, directory.Path, control.Request{CheckReachability: true})
-	if reportErr == nil {
+	switch {
+	case reportErr == nil && report.Pause != "":
+		diagnosis.Progress, err = scanDisk(directory, ObstaclePaused)
+		diagnosis.Checks, report = []Check{checkPausedPeer(report.Pause, diagnosis.Progress.CopyCount)}, nil
+	case reportErr == nil:
 		record := report.Status.Record
 		diagnosis = Diagnosis{Progress: convertReport(report), Address: record.Address, Checks: []Check{checkState(report)}}
 		if !report.IsRevoked { // No peer answers the probes of a revoked one.
@@ -93,14 +97,18 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 		}
 		if count := report.Status.Witness.ReplicaCount; count > 0 && record.HasSlowUplink() {
 			diagnosis.Checks = append(diagnosis.Checks, newCheck("witness", health.LevelWarning,
-				"the uplink or --max-upload is below %s, and the traffic of %d replicas can make this peer's documents unreadable", units.Rate(protocol.MinWitnessUplink), count).
-				withNextStep("wait a minute for faster peers to take the replicas. If that lasts, raise --max-upload, or tell the administrator"))
+				"the uplink, --max-upload or the mean rate of --max-monthly-traffic is below %s, and the traffic of %d replicas can make this peer's documents unreadable", units.Rate(protocol.MinWitnessUplink), count).
+				withNextStep("wait a minute for faster peers to take the replicas. If that lasts, raise that limit, or tell the administrator"))
+		}
+		if traffic := report.Traffic; traffic != nil {
+			diagnosis.Checks = append(diagnosis.Checks, newCheck("traffic", health.LevelOK,
+				"%s of %s used this month, and the rest lets this peer hold %s", traffic.Used, traffic.Limit, traffic.LoadLimit))
 		}
 		if report.HasSegmentLimit {
 			diagnosis.Checks = append(diagnosis.Checks, newCheck("packets", health.LevelWarning, "the network drops large packets, so this peer sends smaller ones").
 				withNextStep("turn on MSS clamping on the router, or lower this machine's MTU"))
 		}
-	} else {
+	default:
 		obstacle := classifyMissingSocket(directory)
 		diagnosis.Progress, err = scanDisk(directory, obstacle)
 		diagnosis.Checks = []Check{checkUnresponsivePeer(directory, obstacle, reportErr)}
@@ -109,6 +117,14 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 		checkSettings(directory), checkDisk(directory, report, diagnosis.Progress.DamagedLabelCount), checkCopies(directory, report),
 		checkCertificate(directory.Identity.GetExpiry(), time.Now()))
 	return diagnosis, err
+}
+
+func checkPausedPeer(pause string, copyCount int) Check {
+	if copyCount > 0 {
+		return newCheck("peer", health.LevelWarning, "%s, and its %d documents stay on this disk meanwhile", pause, copyCount).
+			withNextStep("to hand them off, restart the peer without that limit for a few minutes")
+	}
+	return newCheck("peer", health.LevelOK, "%s", pause)
 }
 
 func checkUnresponsivePeer(directory *datadir.Directory, obstacle Obstacle, err error) Check {
@@ -279,7 +295,8 @@ func checkSpace(directory *datadir.Directory, report *control.Report) Check {
 	} else if config, err := directory.ReadConfig(); err == nil && config.MaxStorage > 0 {
 		available = min(available, int64(config.MaxStorage))
 	}
-	if available < minAvailableBytes {
+	isLimitedByTraffic := report != nil && report.Traffic != nil && int64(report.Traffic.LoadLimit) < report.Status.Holder.ByteCount+minAvailableBytes
+	if available < minAvailableBytes && !isLimitedByTraffic {
 		return newCheck("disk", health.LevelWarning, "only %s of room for documents, with %s free on the disk", units.Size(available), units.Size(freeBytes)).
 			withNextStep("free space, or raise 'max_storage' in peer.toml")
 	}

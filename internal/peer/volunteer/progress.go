@@ -34,6 +34,7 @@ const (
 	ObstacleNone         Obstacle = ""
 	ObstacleStopped      Obstacle = "peer_stopped"
 	ObstacleUnresponsive Obstacle = "peer_unresponsive"
+	ObstaclePaused       Obstacle = "peer_paused" // A recorded danger or departure ends that within seconds.
 	ObstacleWriteError   Obstacle = "write_error"
 	ObstacleReadError    Obstacle = "read_error"
 	ObstacleRevoked      Obstacle = "revoked"
@@ -65,9 +66,14 @@ type Progress struct {
 	IsRateAssumed      bool          // Whether RemainingTime rests on AssumedUploadRate.
 }
 
+// IsAwaitingProcess reports whether a process has the data directory, but does not run the peer or does not answer yet.
+func (p Progress) IsAwaitingProcess() bool {
+	return p.Obstacle == ObstacleUnresponsive || p.Obstacle == ObstaclePaused
+}
+
 // HasOnlyDamagedCopies reports whether every copy that can leave has left, and something cannot.
 func (p Progress) HasOnlyDamagedCopies() bool {
-	return len(p.Damaged)+p.DamagedLabelCount > 0 && p.CopyCount == len(p.Damaged) && p.Obstacle != ObstacleUnresponsive
+	return len(p.Damaged)+p.DamagedLabelCount > 0 && p.CopyCount == len(p.Damaged) && !p.IsAwaitingProcess()
 }
 
 // Monitor follows the evacuation of one data directory.
@@ -90,6 +96,8 @@ func (m *Monitor) GetProgress(ctx context.Context) (Progress, error) {
 	defer cancel()
 	report, err := control.GetReport(reportCtx, m.directory.Path, control.Request{})
 	switch {
+	case err == nil && report.Pause != "":
+		return scanDisk(m.directory, ObstaclePaused)
 	case err == nil:
 		progress := convertReport(report)
 		m.estimateTime(&progress, units.Rate(report.Status.Holder.UploadRate), time.Now())

@@ -112,6 +112,9 @@ type Store struct {
 	duplicateSlots map[int64][]extent // The further slots of a copy, by its slotOffset.
 }
 
+// GetBusyBytes returns the disk space of the copies and of the unfinished batches. It never waits.
+func (s *Store) GetBusyBytes() int64 { return s.allocator.busyBytes.Load() }
+
 // GetAvailableBytes returns how many more object bytes fit within the quota and
 // the file system, assuming objects of at least 4 KiB. It never waits for
 // another operation or a hung file system, and queries the file system at most once a second.

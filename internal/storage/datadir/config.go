@@ -13,6 +13,7 @@ import (
 	"custody/internal/access/profile"
 	"custody/internal/base/fsutil"
 	"custody/internal/base/units"
+	"custody/internal/peer/allowance"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	minUploadRate units.Rate = 64e3 / 8
 	// minStorageSize refuses a limit whose unit was left out, such as 10 for 10 GB.
 	minStorageSize units.Size = 1e3
+	// minMonthlyTraffic leaves half of the limit beside the margins. A lower one has probably lost its unit.
+	minMonthlyTraffic units.Size = 10e6
 	// minBareStorageSize is the lowest TOML integer that is taken for bytes.
 	minBareStorageSize = 1e6
 )
@@ -33,6 +36,10 @@ type Config struct {
 	MaxStorage units.Size `toml:"max_storage" comment:"The most disk space for copies, such as '10 GB'. Zero means no limit."`
 	MaxUpload  units.Rate `toml:"max_upload" comment:"The upload limit, such as '20 Mbit/s', which danger lifts. Zero means no limit."`
 	Metrics    string     `toml:"metrics" comment:"The address of the Prometheus endpoint, such as '127.0.0.1:9710'. If empty, there is none."`
+
+	// These two are omitted if they are not set, because earlier releases refuse a key that they do not know.
+	MaxMonthlyTraffic units.Size       `toml:"max_monthly_traffic,omitempty" comment:"The most traffic in a calendar month, up and down together, such as '100 GB', which danger lifts."`
+	ActiveHours       units.DailyHours `toml:"active_hours,omitempty" comment:"The local hours in which the peer runs, such as '22:00-07:00', which danger lifts."`
 
 	DisablePortMapping bool `toml:"disable_port_mapping" comment:"If true, the peer never asks the router to forward a port with UPnP or NAT-PMP."`
 	// IsStableContact lets profiles and invitations reach the archive after all their contacts have left. It is off by default, because a
@@ -69,11 +76,22 @@ func (c Config) Validate() error {
 	if c.MaxUpload != 0 && c.MaxUpload < minUploadRate {
 		return fmt.Errorf("max_upload is %d bytes per second, expected at least '%s', or 0", c.MaxUpload, minUploadRate)
 	}
+	if c.MaxMonthlyTraffic != 0 && c.MaxMonthlyTraffic < minMonthlyTraffic {
+		return fmt.Errorf("max_monthly_traffic is %d bytes, expected at least %s with a unit, such as '100 GB', or 0", c.MaxMonthlyTraffic, minMonthlyTraffic)
+	}
+	if err := c.ActiveHours.Set(string(c.ActiveHours)); err != nil {
+		return fmt.Errorf("active_hours: %w", err)
+	}
 	host, port, isValid := splitAddress(c.Advertise)
 	if c.Advertise != "" && (!isValid || host == "" || port == 0 || net.ParseIP(host).IsUnspecified()) {
 		return fmt.Errorf("advertise is %q, expected a HOST:PORT that other peers can dial", c.Advertise)
 	}
 	return nil
+}
+
+// GetLimits returns the settings that can pause the peer.
+func (c Config) GetLimits() allowance.Limits {
+	return allowance.Limits{ActiveHours: c.ActiveHours, MonthlyTraffic: c.MaxMonthlyTraffic}
 }
 
 func splitAddress(address string) (host string, port uint64, isValid bool) {

@@ -57,8 +57,11 @@ func GetDefaultPath() (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("no default data directory, so pass --data-dir: %w", err)
 	}
-	return filepath.Join(home, ".custody"), nil
+	return GetPathInHome(home), nil
 }
+
+// GetPathInHome returns the default data directory of the user with that home directory, on systems other than Windows.
+func GetPathInHome(home string) string { return filepath.Join(home, ".custody") }
 
 // Open reads the identity of a data directory. It creates nothing.
 func Open(path string) (*Directory, error) {

@@ -2,17 +2,22 @@ package datadir
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 
 	"custody/internal/base/fsutil"
 	"custody/internal/core/bandwidth"
 	"custody/internal/core/membership"
+	"custody/internal/peer/allowance"
 )
 
 // The JSON files with what the peer has measured about its machine.
 const (
-	uplinkFileName = "uplink"
-	uptimeFileName = "uptime"
+	uplinkFileName  = "uplink"
+	uptimeFileName  = "uptime"
+	trafficFileName = "traffic"
 )
 
 type uplinkFile struct {
@@ -23,6 +28,11 @@ type uplinkFile struct {
 type uptimeFile struct {
 	Version int
 	membership.Uptime
+}
+
+type trafficFile struct {
+	Version int
+	allowance.Usage
 }
 
 // ReadUplinkEstimate returns the estimate that was last written. Without a valid file it returns the zero value, so the peer measures again.
@@ -51,6 +61,25 @@ func (d *Directory) ReadUptime() membership.Uptime {
 // WriteUptime durably replaces the uptime.
 func (l *Locked) WriteUptime(uptime membership.Uptime) error {
 	return l.writeJSON(uptimeFileName, uptimeFile{formatVersion, uptime})
+}
+
+// ReadTraffic returns the count that was last written, or the zero value if there is no file.
+func (d *Directory) ReadTraffic() (allowance.Usage, error) {
+	var file trafficFile
+	switch err := d.readJSON(trafficFileName, &file); {
+	case errors.Is(err, fs.ErrNotExist):
+		return allowance.Usage{}, nil
+	case err != nil:
+		return allowance.Usage{}, fmt.Errorf("read %s: %w", d.getFilePath(trafficFileName), err)
+	case file.Version != formatVersion || file.Month == "" || file.ByteCount < 0:
+		return allowance.Usage{}, fmt.Errorf("%s has %+v, expected version %d, a month and a count", d.getFilePath(trafficFileName), file, formatVersion)
+	}
+	return file.Usage, nil
+}
+
+// WriteTraffic durably replaces the count.
+func (l *Locked) WriteTraffic(usage allowance.Usage) error {
+	return l.writeJSON(trafficFileName, trafficFile{formatVersion, usage})
 }
 
 func (d *Directory) readJSON(name string, file any) error {

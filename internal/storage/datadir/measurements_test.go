@@ -7,6 +7,7 @@ import (
 
 	"custody/internal/core/bandwidth"
 	"custody/internal/core/membership"
+	"custody/internal/peer/allowance"
 	"custody/test/testassert"
 )
 
@@ -38,5 +39,26 @@ func TestUptimeFormat(t *testing.T) {
 	}
 	if actual := locked.ReadUptime(); actual != expected {
 		t.Errorf("the uptime is %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestTrafficFormat(t *testing.T) {
+	const version1 = `{"Version":1,"Month":"2030-01","ByteCount":5000}`
+	expected := allowance.Usage{Month: "2030-01", ByteCount: 5000}
+	locked := &Locked{Directory: &Directory{Path: t.TempDir()}}
+	path := locked.getFilePath(trafficFileName)
+	if actual, err := locked.ReadTraffic(); err != nil || actual != (allowance.Usage{}) {
+		t.Errorf("without a file the traffic is %+v (error: %v), expected none", actual, err)
+	}
+	testassert.RequireNoError(t, locked.WriteTraffic(expected))
+	if actual := string(testassert.RequireValue(os.ReadFile(path))); actual != version1 {
+		t.Errorf("the file is %s, expected %s", actual, version1)
+	}
+	if actual := testassert.RequireValue(locked.ReadTraffic()); actual != expected {
+		t.Errorf("the traffic is %+v, expected %+v", actual, expected)
+	}
+	testassert.RequireNoError(t, os.Truncate(path, 20))
+	if actual, err := locked.ReadTraffic(); err == nil {
+		t.Errorf("a truncated file gave %+v, expected an error", actual)
 	}
 }

@@ -1,0 +1,140 @@
+// Package allowance decides, from a volunteer's active hours and monthly traffic, how much a peer may hold and when it must pause.
+// A paused peer has no network socket, so the limits cover all of its traffic. The functions are pure.
+package allowance
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"custody/internal/base/units"
+)
+
+const (
+	longestMonth = 31 * 24 * time.Hour
+	// rotationShare of the remaining traffic is for held documents. The rest is for reads, gossip and measurements.
+	rotationShare = 0.8
+	// handoffFactor is the traffic of sending or receiving one byte of a document, with headers, acknowledgements and some failed attempts.
+	handoffFactor = 1.2
+
+	// The peer may send burstFactor times its mean rate, so that reads stay quick although no flood of them can use up the month between two checks.
+	burstFactor      = 50
+	minUploadCeiling = 1e6 / 8
+	// The margin covers what no count has: retransmissions, DNS, port mapping, and the attempts to connect to a paused peer.
+	// It also covers marginDuration of traffic in both directions, which is several times CheckInterval.
+	marginShare    = 0.01
+	marginDuration = 5 * time.Second
+
+	// minHandoffDuration suffices for the seats, and for the documents of a peer that has not had to measure its uplink.
+	minHandoffDuration = time.Minute
+	// handoffTimeFactor allows for a household that uses half of the uplink meanwhile.
+	handoffTimeFactor = 2
+
+	// CheckInterval is the longest time for which a running peer may overlook a Pause.
+	CheckInterval = time.Second
+)
+
+// Limits are the volunteer's settings. Each zero field is no limit.
+type Limits struct {
+	ActiveHours    units.DailyHours
+	MonthlyTraffic units.Size // Of both directions together, in a calendar month of local time.
+}
+
+// Usage is the traffic of one month.
+type Usage struct {
+	Month     string // As in "2030-01".
+	ByteCount int64
+}
+
+// AddBytes begins a new count in a later month. A clock that steps back therefore never frees traffic.
+func (u *Usage) AddBytes(now time.Time, count int64) {
+	if month := now.Format("2006-01"); month > u.Month {
+		*u = Usage{Month: month}
+	}
+	u.ByteCount += count
+}
+
+func getNextMonth(now time.Time) time.Time {
+	return time.Date(now.Year(), now.Month()+1, 1, 0, 0, 0, 0, now.Location())
+}
+
+// Pause is a time in which a peer must not run. The zero value is none.
+type Pause struct {
+	Reason     string
+	Start, End time.Time
+}
+
+// IncludesTime is false before Start, because the clock has then been corrected.
+func (p Pause) IncludesTime(now time.Time) bool { return !now.Before(p.Start) && now.Before(p.End) }
+
+func (p Pause) String() string {
+	return fmt.Sprintf("paused until %s, because %s", p.End.Format("2006-01-02 15:04"), p.Reason)
+}
+
+// Reserve is what a peer needs to hand off its documents and seats.
+type Reserve struct {
+	Duration  time.Duration
+	ByteCount int64
+}
+
+// GetReserve takes the peer's uplink in bytes per second, or zero if that is unknown or unlimited.
+func (l Limits) GetReserve(heldBytes, uplink int64) Reserve {
+	reserve := Reserve{Duration: minHandoffDuration, ByteCount: int64(handoffFactor*float64(heldBytes)) + l.GetMargin()}
+	if uplink > 0 {
+		reserve.Duration += handoffTimeFactor * time.Duration(heldBytes/uplink) * time.Second
+	}
+	return reserve
+}
+
+// FindPause returns the pause that is due if the peer still needs reserve. With the zero Reserve, its traffic must end at once.
+func (l Limits) FindPause(now time.Time, usage Usage, reserve Reserve) Pause {
+	usage.AddBytes(now, 0)
+	if l.MonthlyTraffic > 0 && usage.ByteCount+reserve.ByteCount+l.GetMargin() >= int64(l.MonthlyTraffic) {
+		return Pause{fmt.Sprintf("max_monthly_traffic is %s, and this month's is nearly used up", l.MonthlyTraffic), now, getNextMonth(now)}
+	}
+	start, end := l.ActiveHours.FindPeriod(now)
+	if !start.After(now) && end.Sub(now) <= reserve.Duration {
+		start, _ = l.ActiveHours.FindPeriod(end)
+	}
+	if l.ActiveHours != "" && start.After(now) {
+		return Pause{fmt.Sprintf("active_hours is %q", l.ActiveHours), now, start}
+	}
+	return Pause{}
+}
+
+// GetMeanUploadRate returns the bytes per second that the peer can send during all active hours of a month, or zero for no limit.
+func (l Limits) GetMeanUploadRate() int64 {
+	return int64(math.Ceil(float64(l.MonthlyTraffic) / 2 / (l.ActiveHours.GetDayShare() * longestMonth.Seconds())))
+}
+
+// GetUploadCeiling returns the most bytes per second that the peer may send, or zero for no limit.
+func (l Limits) GetUploadCeiling() int64 {
+	if l.MonthlyTraffic == 0 {
+		return 0
+	}
+	return max(int64(burstFactor*float64(l.MonthlyTraffic)/2/longestMonth.Seconds()), minUploadCeiling)
+}
+
+// GetMargin returns the part of the monthly traffic that the count never reaches.
+func (l Limits) GetMargin() int64 {
+	return int64(marginShare*float64(l.MonthlyTraffic)) + l.GetSavedLead()
+}
+
+// GetSavedLead returns the bytes by which a running peer saves its count in advance. Each crash costs at most that much of the month.
+func (l Limits) GetSavedLead() int64 {
+	return int64(2 * marginDuration.Seconds() * float64(l.GetUploadCeiling()))
+}
+
+// GetLoadLimit returns the bytes that the peer can receive and send in every epoch until the month ends.
+// It counts at least a day, or the last hours of a month would attract a load that the next month cannot carry.
+func (l Limits) GetLoadLimit(now time.Time, usage Usage, epoch time.Duration) int64 {
+	if l.MonthlyTraffic == 0 {
+		return math.MaxInt64
+	}
+	usage.AddBytes(now, 0)
+	remainingBytes := max(int64(l.MonthlyTraffic)-2*l.GetMargin()-usage.ByteCount, 0)
+	remainingSeconds := l.ActiveHours.GetDayShare() * max(getNextMonth(now).Sub(now), 24*time.Hour).Seconds()
+	// A pause hands off everything, so even a long epoch moves the load at least once.
+	epochCount := max(remainingSeconds/epoch.Seconds(), 1)
+	return int64(rotationShare * float64(remainingBytes) / (2 * handoffFactor * epochCount))
+}

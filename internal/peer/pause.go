@@ -1,0 +1,88 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"custody/internal/base/fsutil"
+	"custody/internal/peer/allowance"
+	"custody/internal/peer/control"
+	"custody/internal/protocol"
+	"custody/internal/storage/datadir"
+)
+
+// Serve runs the peer whenever the volunteer's limits allow that, until ctx ends, the peer has left the archive, or it fails.
+// Each pause is a planned stop, and ends with a new start.
+func Serve(ctx context.Context, config Config) error {
+	for pause := (allowance.Pause{}); ; {
+		if err := awaitAllowance(ctx, config, pause); err != nil || ctx.Err() != nil {
+			return err
+		}
+		p, err := Start(config)
+		if err != nil {
+			return err
+		}
+		config.OnStart(p.GetRecord())
+		err = p.Run(ctx)
+		pause = p.limitMonitor.pause
+		if err != nil || ctx.Err() != nil || pause == (allowance.Pause{}) || errors.Is(context.Cause(p.lifetime), errLeft) {
+			return err
+		}
+	}
+}
+
+// awaitAllowance returns once the peer may run, or ctx has ended. It holds the lock of the data directory meanwhile, and
+// answers the volunteer's commands. The pause of the last run outlasts its cause, because an empty peer needs a smaller reserve.
+func awaitAllowance(ctx context.Context, config Config, pause allowance.Pause) (err error) {
+	limits := config.Settings.GetLimits()
+	if limits == (allowance.Limits{}) {
+		return nil
+	}
+	locked, err := config.Directory.Lock()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, locked.Close()) }()
+	usage := readUsage(config, locked)
+	for ctx.Err() == nil {
+		if now := time.Now(); !pause.IncludesTime(now) {
+			pause = limits.FindPause(now, usage, limits.GetReserve(0, 0))
+		}
+		if pause == (allowance.Pause{}) || areLimitsLifted(locked) {
+			break
+		}
+		config.OnPause(pause)
+		if err := waitDuringPause(ctx, locked, pause); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// areLimitsLifted reports whether the volunteer has reported danger or is leaving. An unreadable state counts as danger.
+func areLimitsLifted(locked *datadir.Locked) bool {
+	state, err := locked.ReadState()
+	return err != nil || state != protocol.PeerActive
+}
+
+// waitDuringPause polls the wall clock, because a timer does not advance during a suspend.
+func waitDuringPause(ctx context.Context, locked *datadir.Locked, pause allowance.Pause) error {
+	server := control.NewServer(locked.Path, func(request control.Request) (control.Report, error) {
+		if request.ClearDamage || request.DiscardDamaged {
+			return control.Report{}, errors.New("the peer is " + pause.String() + ": stop it, and repeat the command")
+		}
+		return control.Report{Pause: pause.String()}, nil
+	})
+	defer server.Close()
+	for ctx.Err() == nil && pause.IncludesTime(time.Now()) && !areLimitsLifted(locked) {
+		if err := errors.Join(locked.CheckPresent(), fsutil.IgnoreUnwritable(server.EnsureSocket())); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(allowance.CheckInterval):
+		}
+	}
+	return nil
+}
