@@ -717,6 +717,67 @@ func (z *AwaitProtection) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z BatchClass) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint8(o, uint8(z.Kind))
+	o = msgp.AppendUint16(o, uint16(z.Slots))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BatchClass) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = ObjectKind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slots")
+				return
+			}
+			z.Slots = SlotSet(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z BatchClass) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z BucketPart) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1424,6 +1485,76 @@ func (z *ClaimGrants) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ClaimGrants) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Uint8Size)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ClassCollector) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Class.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Class")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Peer))
+	o = msgp.AppendInt(o, z.Room)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ClassCollector) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Class.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Class")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Peer")
+				return
+			}
+			z.Peer = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Room, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Room")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ClassCollector) Msgsize() (s int) {
+	s = 1 + z.Class.Msgsize() + msgp.Uint64Size + msgp.IntSize
 	return
 }
 
@@ -9170,8 +9301,8 @@ func (z *ListedCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LoadReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendInt(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
 	o = msgp.AppendInt64(o, z.Uplink)
@@ -9179,6 +9310,8 @@ func (z *LoadReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsBehind)
 	o = msgp.AppendInt64(o, z.Storage)
 	o = msgp.AppendBool(o, z.IsFull)
+	o = msgp.AppendInt64(o, z.ParityByteCount)
+	o = msgp.AppendInt64(o, z.ParityLoad)
 	return
 }
 
@@ -9247,6 +9380,22 @@ func (z *LoadReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ParityByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ParityByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ParityLoad, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ParityLoad")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9261,7 +9410,7 @@ func (z *LoadReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LoadReport) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -10856,8 +11005,8 @@ func (z *ObjectStripes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint8(o, uint8(z.Purpose))
 	o = msgp.AppendInt(o, z.ObjectCount)
@@ -10873,6 +11022,8 @@ func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsWithdrawn)
 	o = msgp.AppendInt64(o, z.FairByteCount)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
+	o = msgp.AppendBool(o, z.IsRepair)
+	o = msgp.AppendBool(o, z.IsUrgent)
 	return
 }
 
@@ -11019,6 +11170,22 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRepair, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRepair")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsUrgent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUrgent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11033,7 +11200,7 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offer) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Uint8Size
+	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -12825,8 +12992,8 @@ func (z Ping) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PlacementHints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendInt(o, z.FairLoad)
 	o = msgp.AppendInt(o, z.BatchLimit)
 	o = msgp.AppendUint64(o, uint64(z.Collector))
@@ -12834,6 +13001,14 @@ func (z *PlacementHints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.FairByteCount)
 	o = msgp.AppendInt(o, z.EligibleCount)
 	o = msgp.AppendUint32(o, uint32(z.TransferHistory))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ClassCollectors)))
+	for za0001 := range z.ClassCollectors {
+		o, err = z.ClassCollectors[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ClassCollectors", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -12910,6 +13085,27 @@ func (z *PlacementHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClassCollectors")
+			return
+		}
+		if cap(z.ClassCollectors) >= int(zb0004) {
+			z.ClassCollectors = (z.ClassCollectors)[:zb0004]
+		} else {
+			z.ClassCollectors = make([]ClassCollector, zb0004)
+		}
+		for za0001 := range z.ClassCollectors {
+			bts, err = z.ClassCollectors[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClassCollectors", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12924,7 +13120,10 @@ func (z *PlacementHints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PlacementHints) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.Uint32Size
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.ClassCollectors {
+		s += z.ClassCollectors[za0001].Msgsize()
+	}
 	return
 }
 

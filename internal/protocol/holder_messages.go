@@ -36,6 +36,8 @@ type Offer struct {
 	FairByteCount int64 // Unused.
 	// Kind is that of the offered objects. A derivation has KindDocument if it rebuilds one.
 	Kind ObjectKind
+	// IsRepair marks a derivation for stripes that exist, and IsUrgent one that cannot wait until the uplink has room.
+	IsRepair, IsUrgent bool
 }
 
 // ShareLimit makes a peer decline an Offer after which it would exceed either field. Zero means no limit.
@@ -46,14 +48,26 @@ type ShareLimit struct {
 
 // LoadReport answers an Offer for which the peer is eligible and has space. It does not count the offered objects.
 type LoadReport struct {
-	ObjectCount int // The copies that the peer holds or expects.
-	ByteCount   int64
+	ObjectCount int   // The documents that the peer holds or expects.
+	ByteCount   int64 // The bytes that it sends in one epoch: those documents, and ParityLoad.
 	Uplink      int64 // Bytes per second, or zero if no limit is known.
 	IsDeclined  bool  // The offer has a ShareLimit, and the peer exceeds it or has no room on its link. Nothing is reserved.
 	IsBehind    bool  // Its own handoffs are late, or its downlink is full.
 	Storage     int64 // The bytes that it holds or has room for.
 	// IsFull accompanies IsDeclined if the peer has no storage for the transfer, so it also refuses an offer without a ShareLimit.
 	IsFull bool
+	// ParityByteCount is the parity that the peer holds or expects, and ParityLoad the part of it that moves in one epoch.
+	ParityByteCount, ParityLoad int64
+}
+
+// GetStorageReport returns a report whose ByteCount is the storage that new objects of a kind compete with.
+// Parity yields its space to documents, so it counts only against other parity.
+func (r LoadReport) GetStorageReport(kind ObjectKind) LoadReport {
+	report := LoadReport{ByteCount: r.ByteCount - r.ParityLoad, Storage: r.Storage}
+	if kind == KindParity {
+		report.ByteCount += r.ParityByteCount
+	}
+	return report
 }
 
 // Recheck tells a holder that some of its copies in a group may be obsolete.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"slices"
 	"time"
 )
 
@@ -253,14 +254,46 @@ type GetPlacementHints struct {
 
 // PlacementHints holds values that keep batches large and load even.
 type PlacementHints struct {
-	FairLoad   int // Estimated mean number of objects per peer.
+	FairLoad   int // Estimated mean number of documents per peer.
 	BatchLimit int // Preferred maximum number of objects in one transfer.
-	// Collector is the receiver of the group's last small batch, or zero.
+	// Collector is the receiver of the group's last small batch without a placement class, or zero.
 	Collector       PeerID
 	CollectorRoom   int        // Number of objects that would fill the collector's batch.
-	FairByteCount   int64      // Estimated mean number of bytes per peer.
+	FairByteCount   int64      // Estimated mean of LoadReport.ByteCount.
 	EligibleCount   int        // The peers over which the means are taken.
 	TransferHistory TimelineID // Only for base_format.go.
+	ClassCollectors []ClassCollector
+}
+
+// BatchClass is what the objects of one handoff have in common.
+type BatchClass struct {
+	Kind ObjectKind
+	// Slots has their placement class. It is empty in an archive without parity, which has no classes.
+	Slots SlotSet
+}
+
+// ClassCollector is PlacementHints.Collector and CollectorRoom for the batches of one class.
+type ClassCollector struct {
+	Class BatchClass
+	Peer  PeerID
+	Room  int
+}
+
+// TakeCollector returns the collector of class and subtracts count from its room, or returns zero if count objects do not fit.
+func (h *PlacementHints) TakeCollector(class BatchClass, count int) PeerID {
+	peer, room := h.Collector, &h.CollectorRoom
+	if class.Slots != 0 {
+		index := slices.IndexFunc(h.ClassCollectors, func(collector ClassCollector) bool { return collector.Class == class })
+		if index < 0 {
+			return 0
+		}
+		peer, room = h.ClassCollectors[index].Peer, &h.ClassCollectors[index].Room
+	}
+	if count > *room {
+		return 0
+	}
+	*room -= count
+	return peer
 }
 
 // GetGroupStatus returns GroupStatus after a ReadIndex round.

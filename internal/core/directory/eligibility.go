@@ -1,6 +1,10 @@
 package directory
 
-import "custody/internal/protocol"
+import (
+	"slices"
+
+	"custody/internal/protocol"
+)
 
 // An eligible peer may get copies and replicas. The store caches that as a flag, so most queries unpack no record.
 
@@ -67,7 +71,13 @@ func (p *Peers) IsOutboundOnly(id protocol.PeerID) bool {
 }
 
 // GetEligibleCount returns the number of eligible peers.
-func (p *Peers) GetEligibleCount() int { return p.eligibleCount }
+func (p *Peers) GetEligibleCount() int { return p.eligibleCounts.getTotal() }
+
+// GetEligibleAt returns the eligible peer at an index below GetEligibleCount, in ID order.
+func (p *Peers) GetEligibleAt(index int) protocol.PeerID {
+	highByte, localIndex := p.eligibleCounts.splitIndex(index)
+	return slices.DeleteFunc(slices.Clone(p.store.buckets[highByte].ids), func(id protocol.PeerID) bool { return !p.IsEligible(id) })[localIndex]
+}
 
 // GetDialableCount returns the number of eligible peers that are not outbound-only.
 func (p *Peers) GetDialableCount() int { return p.dialableCount }

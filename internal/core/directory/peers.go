@@ -30,7 +30,7 @@ type Peers struct {
 	feed   *changeFeed
 
 	store           peerStore
-	eligibleCount   int
+	eligibleCounts  cumulativeCounts
 	dialableCount   int             // Of the eligible peers.
 	owner           protocol.PeerID // The peer that gossips this table, or zero. No order removes its record.
 	delaysAbsences  bool
@@ -158,7 +158,7 @@ func (p *Peers) storePeer(record *protocol.PeerRecord, isAbsent bool) {
 func (p *Peers) addToCounts(id protocol.PeerID, delta int) {
 	flags := p.store.getFlags(id)
 	if flags.hasAny(flagEligible) {
-		p.eligibleCount += delta
+		p.eligibleCounts.addToBucket(getHighByte(id), int32(delta))
 		if !flags.hasAny(flagOutboundOnly) {
 			p.dialableCount += delta
 		}

@@ -13,6 +13,9 @@ const (
 	// defaultRebuildEpochCount is a day at the default epoch. A holder that only sleeps returns sooner, so its documents get no second copy.
 	defaultRebuildEpochCount = 144
 	maxDefaultRebuildDelay   = 24 * time.Hour
+	// A missing holder must be noticed within 25 minutes at the default epoch: after an hour, permanent churn loses a hundred times as much.
+	heartbeatEpochCount  = 2
+	maxHeartbeatInterval = 20 * time.Minute
 )
 
 // Settings holds the parameters that the administrator may change.
@@ -41,6 +44,28 @@ func (s Settings) GetEpochOf(kind protocol.ObjectKind) time.Duration {
 		return s.GetParityEpoch()
 	}
 	return s.Epoch
+}
+
+// GetLoad returns how many of byteCount bytes of a kind move in one Epoch.
+func (s Settings) GetLoad(kind protocol.ObjectKind, byteCount int64) int64 {
+	if kind == protocol.KindDocument || s.Epoch <= 0 {
+		return byteCount
+	}
+	return int64(float64(byteCount) * float64(s.Epoch) / float64(s.GetParityEpoch()))
+}
+
+// GetBatchClass returns the class of the batches that may contain an object.
+func (s Settings) GetBatchClass(id protocol.ObjectID) protocol.BatchClass {
+	class := protocol.BatchClass{Kind: id.GetKind()}
+	if s.UsesParity() {
+		class.Slots.AddSlot(id.GetSlot())
+	}
+	return class
+}
+
+// GetHeartbeatInterval returns the longest time for which a running holder of parity sends no request to its group.
+func (s Settings) GetHeartbeatInterval() time.Duration {
+	return min(heartbeatEpochCount*s.Epoch, maxHeartbeatInterval)
 }
 
 // GetRebuildDelay returns how long a holder must be missing before its documents are rebuilt from parity.

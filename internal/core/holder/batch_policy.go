@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"custody/internal/core/bandwidth"
+	"custody/internal/core/directory"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
@@ -24,14 +25,14 @@ const (
 
 // batchPolicy alone decides when a batch is due, and which copies may share a handoff.
 //
-// A deadline is never later than one epoch after the arrival, unless the epoch has changed since.
-// A handoff has the copies of one group, grouped by batch, and never mixes current copies with spares.
+// A deadline is never later than one epoch of the batch's kind after the arrival, unless that epoch has changed since.
+// A handoff has the copies of one group and one protocol.BatchClass, grouped by batch, and never mixes current copies with spares.
 type batchPolicy struct {
 	*localPeer
 	inventory *Inventory
 	link      *bandwidth.Link
 
-	epoch     time.Duration // The epoch that the deadlines were computed for.
+	settings  directory.Settings // Those that the deadlines were computed for.
 	startedAt reactor.Instant
 	wasPaused bool
 	resumedAt reactor.Instant // The end of the last pause of rotation in this process, or the earliest Instant.
@@ -43,35 +44,54 @@ type holdState struct {
 	deadline      reactor.Instant // When the last byte of the next handoff should leave.
 	extraDuration time.Duration   // By which deadline is advanced, because the largest object streams longer than a full batch.
 	isExpedited   bool            // The batch must leave now, whatever acquiredAt says.
+	// isDisplaced makes the batch leave also while rotation is paused: it is the output of a derivation, or documents need its space.
+	isDisplaced bool
 }
 
 func newBatchPolicy(peer *localPeer, inventory *Inventory, link *bandwidth.Link) *batchPolicy {
 	return &batchPolicy{
 		localPeer: peer, inventory: inventory, link: link,
-		epoch: peer.table.Orders.GetSettings().Epoch, startedAt: peer.reactor.GetNow(), resumedAt: math.MinInt64,
+		settings: peer.getSettings(), startedAt: peer.reactor.GetNow(), resumedAt: math.MinInt64,
 	}
 }
 
-func (p *batchPolicy) getEpoch() time.Duration { return p.epoch }
+func (p *batchPolicy) getEpoch() time.Duration { return p.settings.Epoch }
 
 func (p *batchPolicy) getMaxLead() time.Duration {
-	return time.Duration(maxLeadShare * float64(p.epoch))
+	return time.Duration(maxLeadShare * float64(p.getEpoch()))
 }
 
 // addReceivedBatch adds the copies of a transfer of size bytes. Only rotation arrives evenly over time.
 func (p *batchPolicy) addReceivedBatch(received StoredBatch, purpose protocol.Purpose, size int64) *batch {
-	holdDuration := p.drawHoldDuration()
+	epoch := p.getHoldEpoch(received)
+	holdDuration := p.drawHoldDuration(epoch)
 	if purpose != protocol.PurposeRotation {
-		holdDuration = p.drawFirstHoldDuration(received.Group, size)
+		holdDuration = p.drawFirstHoldDuration(received.Group, size, epoch)
 	}
-	return p.addBatch(received, 0, holdDuration)
+	added := p.addBatch(received, 0, holdDuration)
+	if purpose == protocol.PurposeDerivation {
+		p.displaceBatch(added)
+	}
+	return added
+}
+
+func (p *batchPolicy) getHoldEpoch(stored StoredBatch) time.Duration {
+	if slices.ContainsFunc(stored.Labels, func(label protocol.Label) bool { return !label.Object.IsParity() }) {
+		return p.settings.Epoch
+	}
+	return p.settings.GetParityEpoch()
 }
 
 // addStoredBatch adds copies that were on the disk at the start.
 // The wall clock may have been stepped, so their age is only a hint; the leader reports overdue copies.
 func (p *batchPolicy) addStoredBatch(found StoredBatch) *batch {
-	age := min(max(p.reactor.Clock.GetWallTime().Sub(found.StoredAt), 0), 2*p.epoch+protocol.GracePeriod)
-	return p.addBatch(found, age, p.drawHoldDuration()-min(age, 2*p.epoch))
+	epoch := p.getHoldEpoch(found)
+	age := min(max(p.reactor.Clock.GetWallTime().Sub(found.StoredAt), 0), 2*epoch+protocol.GracePeriod)
+	added := p.addBatch(found, age, p.drawHoldDuration(epoch)-min(age, 2*epoch))
+	if slices.ContainsFunc(found.Labels, protocol.Label.IsOnEncoder) {
+		p.displaceBatch(added)
+	}
+	return added
 }
 
 func (p *batchPolicy) addBatch(stored StoredBatch, age, remaining time.Duration) *batch {
@@ -84,21 +104,21 @@ func (p *batchPolicy) addBatch(stored StoredBatch, age, remaining time.Duration)
 	return p.inventory.addBatch(stored, hold)
 }
 
-func (p *batchPolicy) drawHoldDuration() time.Duration {
-	return time.Duration(float64(p.epoch) * (maxHoldPercent/100.0 - (maxHoldPercent-minHoldPercent)/100.0*p.reactor.Random.Float64()))
+func (p *batchPolicy) drawHoldDuration(epoch time.Duration) time.Duration {
+	return time.Duration(float64(epoch) * (maxHoldPercent/100.0 - (maxHoldPercent-minHoldPercent)/100.0*p.reactor.Random.Float64()))
 }
 
 // drawFirstHoldDuration returns a hold duration that is uniform over the epoch, so that a wave of arrivals does not recur.
 // It follows a fixed phase per peer and group, so that separate stores leave together.
 // A batch that is too large to be merged draws its own phase.
-func (p *batchPolicy) drawFirstHoldDuration(id protocol.GroupID, size int64) time.Duration {
+func (p *batchPolicy) drawFirstHoldDuration(id protocol.GroupID, size int64, epoch time.Duration) time.Duration {
 	const goldenRatio = 0x9e3779b97f4a7c15 // Its multiples spread consecutive integers evenly.
-	period := p.epoch * minHoldPercent / 100
+	period := epoch * minHoldPercent / 100
 	if !p.isMergeable(size) {
 		// The plan has little slack, so an earlier deadline would make the copies that are already here late.
 		var minShare float64
 		if uplink := p.link.GetUplink(); uplink > 0 {
-			minShare = min(float64(p.inventory.byteCount+size)/float64(uplink)/period.Seconds(), 1)
+			minShare = min(float64(p.inventory.getMovedBytes(p.settings)+size)/float64(uplink)/period.Seconds(), 1)
 		}
 		return time.Duration((minShare + (1-minShare)*p.reactor.Random.Float64()) * float64(period))
 	}
@@ -108,21 +128,38 @@ func (p *batchPolicy) drawFirstHoldDuration(id protocol.GroupID, size int64) tim
 
 // spreadDeadlines advances the deadlines that are later than an even spacing. A restart needs it, because first hold durations are not on disk.
 func (p *batchPolicy) spreadDeadlines() {
-	now, batches := p.reactor.GetNow(), p.inventory.batches
-	for index, b := range batches {
-		spacing := (batches[len(batches)-1].hold.deadline - now) / time.Duration(len(batches))
-		b.hold.deadline = min(b.hold.deadline, now+time.Duration(index+1)*spacing)
+	now := p.reactor.GetNow()
+	documents, parity := splitByKind(p.inventory.batches)
+	for _, batches := range [][]*batch{documents, parity} {
+		for index, b := range batches {
+			spacing := (batches[len(batches)-1].hold.deadline - now) / time.Duration(len(batches))
+			b.hold.deadline = min(b.hold.deadline, now+time.Duration(index+1)*spacing)
+		}
 	}
+	p.inventory.reorderBatches()
 }
 
-func (p *batchPolicy) rescaleDeadlines(epoch time.Duration) {
-	ratio := float64(epoch) / float64(p.epoch)
-	p.epoch = epoch
-	if ratio < 1 {
-		p.link.AdvanceDeadlines(ratio)
+func splitByKind(batches []*batch) (documents, parity []*batch) {
+	for _, b := range batches {
+		if b.isParity() {
+			parity = append(parity, b)
+		} else {
+			documents = append(documents, b)
+		}
+	}
+	return documents, parity
+}
+
+// rescaleDeadlines must follow each change of the settings.
+func (p *batchPolicy) rescaleDeadlines() {
+	former := p.settings
+	p.settings = p.getSettings()
+	if p.settings.Epoch < former.Epoch {
+		p.link.AdvanceDeadlines(float64(p.settings.Epoch) / float64(former.Epoch))
 	}
 	for _, b := range p.inventory.batches {
-		b.hold.rescaleDeadline(p.reactor.GetNow(), epoch, ratio)
+		epoch := p.settings.GetEpochOf(b.getKind())
+		b.hold.rescaleDeadline(p.reactor.GetNow(), epoch, float64(epoch)/float64(former.GetEpochOf(b.getKind())))
 	}
 	p.inventory.reorderBatches()
 }
@@ -149,14 +186,26 @@ func (p *batchPolicy) advanceDeadline(b *batch) {
 	}
 }
 
-// isHandoffDue ignores the lead that the link needs.
-func (p *batchPolicy) isHandoffDue(b *batch) bool {
-	return p.isEvacuating() || p.isWitness(b.group.id) || !p.isRotationPaused() && b.hold.deadline <= p.reactor.GetNow()
+func (p *batchPolicy) displaceBatch(b *batch) {
+	b.hold.isDisplaced = true
+	p.advanceDeadline(b)
 }
 
+// ignoresPause is true on a witness, because a learner votes only after it has handed off the copies of its group.
+func (p *batchPolicy) ignoresPause(b *batch) bool {
+	return b.hold.isDisplaced || p.isWitness(b.group.id)
+}
+
+// isHandoffDue ignores the lead that the link needs.
+func (p *batchPolicy) isHandoffDue(b *batch) bool {
+	return p.isEvacuating() || p.ignoresPause(b) || !p.isRotationPaused() && b.hold.deadline <= p.reactor.GetNow()
+}
+
+// needsSweep leaves idle parity to the heartbeat, which is less frequent: a check of an idle batch costs a handshake.
 func (p *batchPolicy) needsSweep(b *batch) bool {
 	remaining := b.hold.deadline - p.reactor.GetNow()
-	return remaining <= 0 || remaining > maxUncheckedDuration || b.currentCount < len(b.copies) || !p.maySend() || p.isRotationPaused()
+	isIdle := remaining <= 0 || remaining > maxUncheckedDuration || p.isRotationPaused()
+	return b.currentCount < len(b.copies) || !p.maySend() || isIdle && !b.isParity()
 }
 
 // trackPause must run soon after each change of the setting.
@@ -167,8 +216,9 @@ func (p *batchPolicy) trackPause() {
 }
 
 // isHeldTooLong ignores the time before the end of a pause. The time before a restart counts, so that restarts hide no stalled copy.
+// Parity waits for documents, so it has no bound on its hold.
 func (p *batchPolicy) isHeldTooLong(b *batch) bool {
-	return !p.isRotationPaused() && p.maySend() && p.exceedsMaxHold(max(b.hold.acquiredAt, p.resumedAt))
+	return !b.isParity() && !p.isRotationPaused() && p.maySend() && p.exceedsMaxHold(max(b.hold.acquiredAt, p.resumedAt))
 }
 
 // isHeldTooLongByProcess involves no wall clock.
@@ -177,16 +227,16 @@ func (p *batchPolicy) isHeldTooLongByProcess(b *batch) bool {
 }
 
 func (p *batchPolicy) exceedsMaxHold(since reactor.Instant) bool {
-	return p.reactor.GetNow()-since > p.epoch+protocol.GracePeriod
+	return p.reactor.GetNow()-since > p.getEpoch()+protocol.GracePeriod
 }
 
 // getRemainingHoldDuration returns the time until the handoff of a batch is due, or 0.
 func (p *batchPolicy) getRemainingHoldDuration(b *batch) time.Duration {
 	switch {
-	case p.isEvacuating():
+	case p.isEvacuating() || b.hold.isDisplaced:
 		return 0
 	case p.isRotationPaused():
-		return p.epoch
+		return p.getEpoch()
 	default:
 		return max(b.hold.deadline-p.reactor.GetNow(), 0)
 	}
@@ -199,33 +249,49 @@ func (p *batchPolicy) getSizeLimit(head *batch) int64 {
 	return min(p.link.GetBatchSize(), cmp.Or(head.retry.sizeLimit, math.MaxInt64))
 }
 
-// planHandoff returns the handoff of the current copies of head, and of the other batches that fit within the group's countLimit.
+// chooseClass returns the class of the first current document of b, or else that of its first current copy.
+func (p *batchPolicy) chooseClass(b *batch) protocol.BatchClass {
+	index := slices.IndexFunc(b.copies, func(held *heldCopy) bool { return held.phase == phaseCurrent && (b.isParity() || !held.isParity()) })
+	if index < 0 {
+		index = slices.IndexFunc(b.copies, func(held *heldCopy) bool { return held.phase == phaseCurrent })
+	}
+	return p.settings.GetBatchClass(b.copies[index].label.Object)
+}
+
+// planHandoff returns a handoff of the current copies of one class: those of head, and those of the other batches that fit within the group's countLimit.
 func (p *batchPolicy) planHandoff(head *batch, countLimit int) *handoff {
 	now, isEvacuating := p.reactor.GetNow(), p.isEvacuating()
-	outgoing := &handoff{group: head.group, purpose: protocol.PurposeRotation, deadline: head.hold.deadline}
+	outgoing := &handoff{group: head.group, class: p.chooseClass(head), purpose: protocol.PurposeRotation, deadline: head.hold.deadline}
+	epoch := p.settings.GetEpochOf(outgoing.class.Kind)
 	if !head.hold.isExpedited {
 		// The deadline of a first hold duration only spreads the load, so missing it justifies no haste.
-		outgoing.deadline = max(head.hold.deadline, head.hold.acquiredAt+p.epoch*minHoldPercent/100)
+		outgoing.deadline = max(head.hold.deadline, head.hold.acquiredAt+epoch*minHoldPercent/100)
+	}
+	if outgoing.class.Kind == protocol.KindParity {
+		// A late stream exceeds its pace, and makes the peer decline documents.
+		outgoing.deadline = max(outgoing.deadline, now+protocol.GracePeriod)
 	}
 	if isEvacuating {
 		outgoing.purpose, outgoing.deadline = protocol.PurposeEvacuation, now
-	} else if now-head.hold.deadline > p.epoch/2 {
+	} else if now-head.hold.deadline > epoch/2 || head.hold.isDisplaced {
 		outgoing.purpose = protocol.PurposeBacklog
 	}
 	mayJoin := func(b *batch) bool {
-		leadShare := float64(b.hold.deadline-head.hold.deadline) / float64(p.epoch)
+		leadShare := float64(b.hold.deadline-head.hold.deadline) / float64(epoch)
 		return b.retry.notBefore <= now && (isEvacuating || p.link.IsWorthMerging(b.currentSize, leadShare))
 	}
-	outgoing.selection = selectCopies(head, min(max(countLimit, 1), protocol.MaxBatchCount), p.getSizeLimit(head), mayJoin)
+	outgoing.selection = selectCopies(head, outgoing.class, min(max(countLimit, 1), protocol.MaxBatchCount), p.getSizeLimit(head), mayJoin)
 	return outgoing
 }
 
-// planRescue returns the handoff of a prefix of spares, which are copies of one group.
+// planRescue returns the handoff of a prefix of spares, which are copies of one group. It may mix placement classes, but not kinds.
 func (p *batchPolicy) planRescue(spares []*heldCopy) *handoff {
 	head := spares[0].batch
-	outgoing := &handoff{group: head.group, purpose: protocol.PurposeEvacuation, deadline: p.reactor.GetNow(), isRescue: true}
+	outgoing := &handoff{
+		group: head.group, class: p.settings.GetBatchClass(spares[0].label.Object), purpose: protocol.PurposeEvacuation, deadline: p.reactor.GetNow(), isRescue: true,
+	}
 	for _, held := range spares[:min(len(spares), protocol.MaxBatchCount)] {
-		if len(outgoing.copies) > 0 && outgoing.size+held.label.Size > p.getSizeLimit(head) {
+		if len(outgoing.copies) > 0 && outgoing.size+held.label.Size > p.getSizeLimit(head) || held.isParity() != spares[0].isParity() {
 			break
 		}
 		outgoing.addCopy(held)
@@ -243,31 +309,49 @@ func (s *selection) addCopy(held *heldCopy) {
 	s.copies, s.size = append(s.copies, held), s.size+held.label.Size
 }
 
-// addCurrentCopies adds up to count copies of b while that brings the size closer to targetSize. The first copy may have any size.
-func (s *selection) addCurrentCopies(b *batch, count int, targetSize int64) {
-	for _, held := range orderForSizeLimit(b.copies) {
+// selectClass returns the current copies of b that belong to class.
+func selectClass(b *batch, class protocol.BatchClass) (selected selection) {
+	if class.Slots != 0 && class.Slots&b.slots == 0 {
+		return selected
+	}
+	for _, held := range b.copies {
+		id := held.label.Object
+		if held.phase == phaseCurrent && id.GetKind() == class.Kind && (class.Slots == 0 || class.Slots.HasSlot(id.GetSlot())) {
+			selected.addCopy(held)
+		}
+	}
+	return selected
+}
+
+// addCopies adds up to count copies of part while that brings the size closer to targetSize. The first copy may have any size.
+func (s *selection) addCopies(part selection, count int, targetSize int64) {
+	for _, held := range orderForSizeLimit(part.copies) {
 		fits := s.size+held.label.Size/2 <= targetSize && s.size+held.label.Size <= protocol.MaxBatchSize
-		if held.phase == phaseCurrent && count > 0 && (len(s.copies) == 0 || fits) {
+		if count > 0 && (len(s.copies) == 0 || fits) {
 			s.addCopy(held)
 			count--
 		}
 	}
 }
 
-// selectCopies takes an even part of head if it exceeds a limit. Otherwise it takes all of head, and then whole other batches
+// selectCopies sees only the copies of class. It takes an even part of head if it exceeds a limit. Otherwise it takes all of head, and then whole other batches
 // of its group that mayJoin accepts and that still fit. A tolerance of a half keeps batches from being split and merged as the limits fluctuate.
-func selectCopies(head *batch, countLimit int, sizeLimit int64, mayJoin func(*batch) bool) (selected selection) {
-	partCount := max((head.currentCount+countLimit-1)/countLimit, int((head.currentSize+sizeLimit-1)/sizeLimit))
+func selectCopies(head *batch, class protocol.BatchClass, countLimit int, sizeLimit int64, mayJoin func(*batch) bool) (selected selection) {
+	first := selectClass(head, class)
+	partCount := max((len(first.copies)+countLimit-1)/countLimit, int((first.size+sizeLimit-1)/sizeLimit))
 	switch {
-	case head.currentSize > sizeLimit*3/2:
-		selected.addCurrentCopies(head, countLimit, head.currentSize/int64(partCount))
-	case head.currentCount > countLimit*3/2:
-		selected.addCurrentCopies(head, (head.currentCount+partCount-1)/partCount, protocol.MaxBatchSize)
+	case first.size > sizeLimit*3/2:
+		selected.addCopies(first, countLimit, first.size/int64(partCount))
+	case len(first.copies) > countLimit*3/2:
+		selected.addCopies(first, (len(first.copies)+partCount-1)/partCount, protocol.MaxBatchSize)
 	default:
-		selected.addCurrentCopies(head, head.currentCount, protocol.MaxBatchSize)
+		selected.addCopies(first, len(first.copies), protocol.MaxBatchSize)
 		for _, b := range slices.SortedStableFunc(slices.Values(head.group.batches), compareDeadlines) {
-			if b != head && len(selected.copies)+b.currentCount <= countLimit && selected.size+b.currentSize <= sizeLimit && mayJoin(b) {
-				selected.addCurrentCopies(b, b.currentCount, protocol.MaxBatchSize)
+			if b == head || len(selected.copies) >= countLimit || !mayJoin(b) {
+				continue
+			}
+			if part := selectClass(b, class); len(selected.copies)+len(part.copies) <= countLimit && selected.size+part.size <= sizeLimit {
+				selected.addCopies(part, len(part.copies), protocol.MaxBatchSize)
 			}
 		}
 	}

@@ -28,7 +28,7 @@ func TestSelectCopiesSplitsLargeBatchesEvenlyAndMergesSmallOnes(t *testing.T) {
 			addCurrentBatch(inventory, protocol.TransferID(1+index), sizes...).retry.sizeLimit = example.retrySizeLimit
 		}
 		var sizes []int64
-		for _, held := range selectCopies(inventory.batches[0], countLimit, sizeLimit, func(*batch) bool { return !example.isJoinRefused }).copies {
+		for _, held := range selectCopies(inventory.batches[0], protocol.BatchClass{}, countLimit, sizeLimit, func(*batch) bool { return !example.isJoinRefused }).copies {
 			sizes = append(sizes, held.label.Size)
 		}
 		expectEqual(t, name, sizes, example.expectedSizes)

@@ -44,6 +44,8 @@ type heldCopy struct {
 	isAbsent   bool // The group lists the copy on this peer, but the disk has no label for it.
 	wasCurrent bool // This process has seen the group record the copy.
 	isForeign  bool // A reply had the copy among its ForeignIndexes.
+	// isRetained marks parity that its group has refused to release, because a document depends on it. It then moves as a document.
+	isRetained bool
 
 	verifiedUntil reactor.Instant // Until then a read from the device counts as proof that the copy is intact.
 	sentAt        reactor.Instant // When the last byte of the latest stream left, or zero.
@@ -60,6 +62,8 @@ func (c *heldCopy) setPhase(phase copyPhase) {
 		c.batch.currentCount, c.batch.currentSize = c.batch.currentCount+1, c.batch.currentSize+c.label.Size
 	}
 }
+
+func (c *heldCopy) isParity() bool { return c.label.Object.IsParity() }
 
 func (c *heldCopy) isObsolete() bool { return c.phase >= phaseWiping }
 

@@ -38,7 +38,9 @@ func (p *localPeer) isEvacuating() bool {
 
 func (p *localPeer) maySend() bool { return !p.isRevoked() || p.salvageReceiver != 0 }
 
-func (p *localPeer) isRotationPaused() bool { return p.table.Orders.GetSettings().RotationPaused }
+func (p *localPeer) getSettings() directory.Settings { return p.table.Orders.GetSettings() }
+
+func (p *localPeer) isRotationPaused() bool { return p.getSettings().RotationPaused }
 
 func (p *localPeer) isWitness(id protocol.GroupID) bool {
 	return p.table.Routes.GetGroupConfig(id).HasPeer(p.reactor.Self)

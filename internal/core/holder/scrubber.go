@@ -112,7 +112,7 @@ func (s *Scrubber) rereadDamage() {
 	listUnreadable := func() []*heldCopy { return listCopies(s.inventory.batches, (*heldCopy).isUnreadable) }
 	switch {
 	case s.isRereading:
-	case startedAt >= s.pausedUntil || s.inventory.copyCount == len(listUnreadable()):
+	case startedAt >= s.pausedUntil || s.inventory.objectCount == len(listUnreadable()):
 		s.isRereading = true
 		s.store.ReloadLabels(func(found []StoredBatch) {
 			s.addFoundCopies(found)

@@ -62,7 +62,7 @@ type CompletedHandoff struct {
 func (h *Holder) GetStatus() Status {
 	wipes := &h.Reconciler.wipes
 	status := Status{
-		CopyCount: h.Inventory.copyCount, ByteCount: h.Inventory.byteCount, DamagedLabelCount: h.disk.getDamagedLabelCount(),
+		CopyCount: h.Inventory.objectCount, ByteCount: h.Inventory.byteCount, DamagedLabelCount: h.disk.getDamagedLabelCount(),
 		ActiveHandoffCount: h.link.GetTransferCount(), LacksReceiver: h.sender.lacksReceiver,
 		UploadRate: h.link.GetEstimate().Uplink, DownloadRate: h.link.GetDownlink(), HandoffPace: h.link.GetPace(), UplinkLimit: h.link.GetUplink(),
 		SentCount: wipes.sentCount, SentByteCount: wipes.sentByteCount, WipedCount: wipes.wipedCount, ReceivedCount: h.Receiver.receivedCount,
@@ -77,7 +77,9 @@ func (h *Holder) GetStatus() Status {
 		}
 	}
 	for _, b := range h.Inventory.batches {
-		status.OldestHoldDuration = max(status.OldestHoldDuration, h.peer.reactor.GetNow()-b.hold.acquiredAt)
+		if !b.isParity() {
+			status.OldestHoldDuration = max(status.OldestHoldDuration, h.peer.reactor.GetNow()-b.hold.acquiredAt)
+		}
 		status.addBatch(b, h.policy.isHeldTooLong(b), h.peer.maySend())
 	}
 	return status
@@ -167,7 +169,7 @@ func (w *wipeCounters) addCopies(copies []*heldCopy, now reactor.Instant) {
 	w.wipedCount += uint64(len(copies))
 	var completed CompletedHandoff
 	for index, held := range copies {
-		if held.sentAt != 0 {
+		if held.sentAt != 0 && !held.isParity() {
 			w.sentCount, w.sentByteCount = w.sentCount+1, w.sentByteCount+uint64(held.label.Size)
 			completed = CompletedHandoff{Count: completed.Count + 1, HoldDuration: now - held.batch.hold.acquiredAt, Overlap: max(completed.Overlap, now-held.sentAt)}
 		}

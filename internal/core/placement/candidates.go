@@ -15,6 +15,7 @@ type Candidate struct {
 	IsSuspect        bool // It has failed to answer recently, or is reported absent.
 	FailureRank      int  // Zero unless a recent stream to it has failed. A later failure has a higher rank.
 	IsOnlyHolder     bool // It holds every object of a store. An overwrite cancels a handoff, so overwrites could keep an object there.
+	IsOutsideClass   bool // The placement class of the objects prefers other peers.
 	IsPreviousHolder bool
 	IsInSameDomain   bool // As the sender.
 	NeedsRelay       bool // An import to it would fill the uplink of its relay.
@@ -34,6 +35,7 @@ var preferences = []struct {
 	{getPenalty: func(c Candidate) int { return getPenalty(c.isDemoted()) }, narrowsSample: true},
 	{getPenalty: func(c Candidate) int { return getPenalty(c.IsSuspect) }},
 	{getPenalty: func(c Candidate) int { return c.FailureRank }},
+	{getPenalty: func(c Candidate) int { return getPenalty(c.IsOutsideClass) }, narrowsSample: true},
 	{getPenalty: func(c Candidate) int { return getPenalty(c.IsPreviousHolder) }},
 	{getPenalty: func(c Candidate) int { return getPenalty(c.IsInSameDomain) }},
 	{getPenalty: func(c Candidate) int { return getPenalty(c.NeedsRelay) }},
@@ -74,9 +76,11 @@ func comparePreferences(left, right Candidate) (order int) {
 //
 // Candidates that have not declined follow preferences, and those that have declined follow their loads. The former go first, because
 // one of them may be below the ShareLimit, until the search has asked enough or only last resorts remain.
+// A peer outside the class is such a last resort for as long as one that has declined can send the transfer on in time.
 func RankCandidates(candidates []Candidate, progress Progress) []Candidate {
 	unasked, declined := splitCandidates(candidates, progress.Scale)
-	leadingCount := slices.IndexFunc(unasked, Candidate.isLastResort)
+	keepsClass := len(declined) > 0 && progress.Scale.getUtilization(*declined[0].load) < 1
+	leadingCount := slices.IndexFunc(unasked, func(c Candidate) bool { return c.isLastResort() || keepsClass && c.IsOutsideClass })
 	switch {
 	case progress.needsFasterPeer(declined):
 		leadingCount = len(unasked)

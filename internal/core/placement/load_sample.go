@@ -101,22 +101,22 @@ func (l *LoadSample) RefreshPeers(r *reactor.Reactor, group protocol.GroupID, ad
 	}
 }
 
-// GetUsedShare returns the share of their storage that the sampled peers use, or 0 if there is none.
-func (l *LoadSample) GetUsedShare() float64 {
+// GetUsedShare returns the share of their storage that the sampled peers use, or 0 if there is none. Only new objects of the kind parity compete with parity.
+func (l *LoadSample) GetUsedShare(kind protocol.ObjectKind) float64 {
 	var byteCount, storage float64
 	for _, report := range l.reports[:min(l.reportCount, loadSampleCount)] {
-		byteCount, storage = byteCount+float64(report.ByteCount), storage+float64(report.Storage)
+		byteCount, storage = byteCount+float64(report.GetStorageReport(kind).ByteCount), storage+float64(report.Storage)
 	}
 	return byteCount / max(storage, 1)
 }
 
 // GetArchiveShare returns the share of their storage that own and the sampled peers that are still eligible use together.
 // The sample may be older than a delete or an import; see RefreshPeers.
-func (l *LoadSample) GetArchiveShare(own protocol.LoadReport, isEligible func(protocol.PeerID) bool) float64 {
+func (l *LoadSample) GetArchiveShare(kind protocol.ObjectKind, own protocol.LoadReport, isEligible func(protocol.PeerID) bool) float64 {
 	byteCount, storage := float64(own.ByteCount), float64(own.Storage)
 	for _, peer := range l.peers {
 		if isEligible(peer.id) {
-			byteCount, storage = byteCount+float64(peer.load.ByteCount), storage+float64(peer.load.Storage)
+			byteCount, storage = byteCount+float64(peer.load.GetStorageReport(kind).ByteCount), storage+float64(peer.load.Storage)
 		}
 	}
 	return byteCount / max(storage, 1)

@@ -1,6 +1,7 @@
 // Package placement chooses peers at random from the directory, as receivers or as witnesses.
 //
 //	pool.go         draws the candidates for a transfer
+//	classes.go      gives each placement class its part of the ring of peers
 //	candidates.go   ranks them; a new preference is one line of its table
 //	progress.go     decides when a search has asked enough, and the limit of each offer
 //	search.go       sends the offers

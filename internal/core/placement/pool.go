@@ -16,10 +16,12 @@ type Pool struct {
 	Reactor *reactor.Reactor
 	Table   *directory.Table
 	Route   protocol.GroupConfig
-	// Describe returns the current facts about a peer, apart from ID, IsCollector and IsSuspect.
+	// Describe returns the current facts about a peer, apart from ID, IsCollector, IsSuspect and IsOutsideClass.
 	Describe func(protocol.PeerRecord) (facts Candidate, isAllowed bool)
 	// Collector is zero, or the peer that the leader has chosen for small batches.
 	Collector protocol.PeerID
+
+	classRanges []ringRange // See PreferClasses.
 }
 
 func (p Pool) describePeer(id protocol.PeerID) (candidate Candidate, isAllowed bool) {
@@ -27,7 +29,8 @@ func (p Pool) describePeer(id protocol.PeerID) (candidate Candidate, isAllowed b
 	record.ID = id
 	candidate, isAllowed = p.Describe(record)
 	candidate.ID, candidate.IsSuspect = id, p.Reactor.IsSuspect(id) || p.Table.Peers.IsReportedAbsent(id)
-	candidate.IsCollector = id == p.Collector && !candidate.isLastResort()
+	candidate.IsOutsideClass = p.IsOutsideClass(id)
+	candidate.IsCollector = id == p.Collector && !candidate.isLastResort() && !candidate.IsOutsideClass
 	return candidate, isAllowed
 }
 
@@ -48,6 +51,10 @@ func (p Pool) drawPeers(count int, isIncluded func(protocol.PeerID) bool) (drawn
 		// drawSample keeps each peer that this function accepts.
 		drawSample(p.Reactor, p.Table, func(id protocol.PeerID) bool {
 			if p.Route.HasPeer(id) || !isIncluded(id) {
+				return false
+			}
+			if isFirstPass && p.IsOutsideClass(id) { // That is most peers, and unpacking their records would dominate the draw.
+				hasSkipped = true
 				return false
 			}
 			candidate, isAllowed := p.describePeer(id)

@@ -159,7 +159,7 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 		if !request.IsRescue && !l.table.Peers.IsEvacuating(caller.ID) {
 			limit = min(limit, l.leader.GetLedger().GetTransfers().GetFreeTransferCount())
 		}
-		l.placer.recordBatch(request.Receiver, len(request.Copies))
+		l.placer.recordBatch(request.Receiver, request.Copies[0].Object, len(request.Copies))
 		command = l.checker.verifier.admitAbortedCopies(*l.leader.GetLedger().GetRecovery().ResolveRescueAliases(request))
 	case *protocol.ReportDamage:
 		l.checker.reportDamage(caller, request, reply)

@@ -78,7 +78,7 @@ func (r *repairer) removeLearner(learner protocol.Member) {
 func (r *repairer) countGroupCopies(peer protocol.PeerID) (count int64) {
 	for _, load := range listHolders(r.leader.GetLedger()) {
 		if load.Holder == peer {
-			count += load.ObjectCount - load.DamagedCount
+			count += load.ObjectCount - load.DamagedCount + load.ParityCount
 		}
 	}
 	for pending := range r.leader.GetLedger().IterateTransfers() {

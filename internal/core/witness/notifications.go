@@ -3,6 +3,7 @@ package witness
 import (
 	"time"
 
+	"custody/internal/core/directory"
 	"custody/internal/core/ledger/records"
 	"custody/internal/core/reactor"
 	"custody/internal/core/timing"
@@ -27,6 +28,13 @@ const (
 // restartTimes has the peers that may have restarted within about notificationPeriod.
 type restartTimes map[protocol.PeerID]reactor.Instant
 
+// epochs is indexed by protocol.ObjectKind.
+type epochs [2]time.Duration
+
+func getEpochs(settings directory.Settings) epochs {
+	return epochs{protocol.KindDocument: settings.Epoch, protocol.KindParity: settings.GetParityEpoch()}
+}
+
 // notifier sends holders the lists of their copies.
 type notifier struct {
 	leaderContext
@@ -36,12 +44,12 @@ type notifier struct {
 	// Each priority has the result of at most one scan. Overdue copies have the low one.
 	queue             *reactor.CallQueue
 	nextOverdueScanAt reactor.Instant
-	epoch             time.Duration // The setting at the last tick.
+	epochs            epochs // The settings at the last tick.
 	isScanning        bool
 }
 
 func newNotifier(shared leaderContext, restarts restartTimes) *notifier {
-	n := &notifier{leaderContext: shared, restarts: restarts, epoch: shared.table.Orders.GetSettings().Epoch, restartedHolders: map[protocol.PeerID]bool{}}
+	n := &notifier{leaderContext: shared, restarts: restarts, epochs: getEpochs(shared.table.Orders.GetSettings()), restartedHolders: map[protocol.PeerID]bool{}}
 	n.nextOverdueScanAt = n.reactor.GetNow() + n.reactor.AddJitter(overdueScanInterval)
 	n.queue = n.reactor.NewCallQueue(maxNotificationCallCount, notificationRetryDelay)
 	n.reactor.RunAfter(notificationRetryDelay, n.inheritNotifications)
@@ -58,9 +66,9 @@ func (n *notifier) hasRestartedRecently(peer protocol.PeerID) bool {
 
 func (n *notifier) notifyHolders() {
 	settings, now := n.table.Orders.GetSettings(), n.reactor.GetNow()
-	if settings.Epoch != n.epoch {
+	if getEpochs(settings) != n.epochs {
 		// Holders spread their copies over the new epoch, and notifications would turn that into one wave.
-		n.epoch, n.nextOverdueScanAt = settings.Epoch, now+min(settings.Epoch, n.epoch)
+		n.epochs, n.nextOverdueScanAt = getEpochs(settings), now+min(settings.Epoch, n.epochs[protocol.KindDocument])
 		n.queue.DiscardWaiting(reactor.PriorityLow)
 	}
 	scansOverdue := now >= n.nextOverdueScanAt && !settings.RotationPaused && n.queue.GetWaitingCount(reactor.PriorityLow) == 0
@@ -77,12 +85,12 @@ func (n *notifier) notifyHolders() {
 		}
 	}
 	scan := &notificationScan{
-		restartedHolders: n.restartedHolders, scansOverdue: scansOverdue, now: n.reactor.Clock.GetWallTime(), epoch: n.epoch,
+		restartedHolders: n.restartedHolders, scansOverdue: scansOverdue, now: n.reactor.Clock.GetWallTime(), epochs: n.epochs,
 		changed: copiesByHolder{}, overdue: copiesByHolder{},
 	}
 	n.restartedHolders = map[protocol.PeerID]bool{}
-	if n.leader.GetLedger().GetRecords().HasCustody(func(holder protocol.PeerID, heldSince protocol.Timestamp) bool {
-		return scan.selectList(records.HeldCopy{Holder: holder, HeldSince: heldSince}) != nil
+	if n.leader.GetLedger().GetRecords().HasCustody(func(holder protocol.PeerID, heldSince protocol.Timestamp, kind protocol.ObjectKind) bool {
+		return scan.selectList(records.HeldCopy{Holder: holder, HeldSince: heldSince}, kind) != nil
 	}) {
 		n.continueScan(scan)
 	}
@@ -93,21 +101,21 @@ type notificationScan struct {
 	restartedHolders map[protocol.PeerID]bool
 	scansOverdue     bool
 	now              protocol.Timestamp
-	epoch            time.Duration
+	epochs           epochs
 
 	cursor           records.ScanCursor
 	changed, overdue copiesByHolder
 }
 
 // selectList returns nil if the copy needs no notification.
-func (s *notificationScan) selectList(held records.HeldCopy) copiesByHolder {
+func (s *notificationScan) selectList(held records.HeldCopy, kind protocol.ObjectKind) copiesByHolder {
 	switch checksAge := s.scansOverdue && held.Damage == protocol.CodeOK; {
 	case held.Damage == protocol.CodeUnrecovered:
 		return nil
 	// A hold duration that begins in the future shows that this clock is behind, and cannot tell which copies are overdue.
 	case s.restartedHolders[held.Holder], checksAge && held.HeldSince.Sub(s.now) > overdueScanInterval:
 		return s.changed
-	case checksAge && s.now.Sub(held.HeldSince) > s.epoch+overdueScanInterval:
+	case checksAge && s.now.Sub(held.HeldSince) > s.epochs[kind]+overdueScanInterval:
 		return s.overdue
 	default:
 		return nil
@@ -119,7 +127,7 @@ func (n *notifier) continueScan(scan *notificationScan) {
 		return
 	}
 	n.isScanning = !n.leader.GetLedger().GetRecords().ScanCopies(&scan.cursor, func(held records.HeldCopy) {
-		if list := scan.selectList(held); list != nil {
+		if list := scan.selectList(held, held.Ref.Object.GetKind()); list != nil {
 			list[held.Holder] = append(list[held.Holder], held.Ref)
 		}
 	})
@@ -128,7 +136,7 @@ func (n *notifier) continueScan(scan *notificationScan) {
 		return
 	}
 	n.enqueueNotifications(scan.changed, reactor.PriorityHigh, false)
-	if scan.epoch == n.epoch {
+	if scan.epochs == n.epochs {
 		n.enqueueNotifications(scan.overdue, reactor.PriorityLow, true)
 	}
 }

@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"slices"
+
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
@@ -8,9 +10,10 @@ import (
 // minBatchesPerPeer caps a batch at this fraction of a peer's fair load, so that batching cannot concentrate objects.
 const minBatchesPerPeer = 12
 
-// collector is the receiver of the group's last small batch. Later small batches
-// go to it too, and then leave it together as one full batch.
+// collector is the receiver of the group's last small batch of one class. Later small batches
+// of that class go to it too, and then leave it together as one full batch.
 type collector struct {
+	class     protocol.BatchClass
 	peer      protocol.PeerID
 	count     int
 	expiresAt reactor.Instant
@@ -18,32 +21,60 @@ type collector struct {
 	trustedUntil reactor.Instant
 }
 
-func (p *placer) getHints() *protocol.PlacementHints {
+// estimateLoads returns the hints without collectors.
+func (p *placer) estimateLoads() *protocol.PlacementHints {
 	table, stored := p.table, p.leader.GetLedger().GetRecords()
 	// Object IDs are uniform, so this group stands for every other in the estimate of a peer's fair load.
-	eligibleCount, archiveObjectCount := table.Peers.GetEligibleCount(), stored.GetObjectCount()*table.GetArchive().GroupCount
-	fairLoad := archiveObjectCount / max(1, eligibleCount)
+	eligibleCount, groupCount := table.Peers.GetEligibleCount(), table.GetArchive().GroupCount
+	fairLoad := stored.GetDocumentCount() * groupCount / max(1, eligibleCount)
+	movedBytes := int64(stored.GetDocumentCount())*stored.GetMeanDocumentSize() + table.Orders.GetSettings().GetLoad(protocol.KindParity, stored.GetParityByteCount())
 	// The margin keeps most batches of uneven objects below MaxBatchSize.
-	sizeLimit := int(protocol.MaxBatchSize * 3 / 4 / stored.GetMeanObjectSize())
-	hints := &protocol.PlacementHints{
-		FairLoad: fairLoad, FairByteCount: int64(archiveObjectCount) * stored.GetMeanObjectSize() / int64(max(1, eligibleCount)),
+	sizeLimit := int(protocol.MaxBatchSize * 3 / 4 / stored.GetMeanDocumentSize())
+	return &protocol.PlacementHints{
+		FairLoad: fairLoad, FairByteCount: movedBytes * int64(groupCount) / int64(max(1, eligibleCount)),
 		EligibleCount: eligibleCount, BatchLimit: max(1, min(fairLoad/minBatchesPerPeer, sizeLimit, protocol.MaxBatchCount)),
 	}
-	isWitness := p.leader.GetGroupConfig().HasPeer(p.collector.peer)
-	if p.reactor.GetNow() < p.collector.expiresAt && p.collector.count < hints.BatchLimit && table.Peers.IsEligible(p.collector.peer) && !isWitness {
-		hints.Collector, hints.CollectorRoom = p.collector.peer, hints.BatchLimit-p.collector.count
+}
+
+func (p *placer) getHints() *protocol.PlacementHints {
+	hints := p.estimateLoads()
+	for _, known := range p.collectors {
+		switch room := hints.BatchLimit - known.count; {
+		case !p.isCollecting(known, hints.BatchLimit):
+		case known.class.Slots == 0:
+			hints.Collector, hints.CollectorRoom = known.peer, room
+		default:
+			hints.ClassCollectors = append(hints.ClassCollectors, protocol.ClassCollector{Class: known.class, Peer: known.peer, Room: room})
+		}
 	}
 	return hints
 }
 
-func (p *placer) recordBatch(receiver protocol.PeerID, count int) {
-	hints := p.getHints()
-	switch {
-	case receiver == hints.Collector:
-		p.collector.count += count
-	case count <= hints.BatchLimit/2:
+func (p *placer) isCollecting(c *collector, batchLimit int) bool {
+	return p.reactor.GetNow() < c.expiresAt && c.count < batchLimit && p.table.Peers.IsEligible(c.peer) && !p.leader.GetGroupConfig().HasPeer(c.peer)
+}
+
+// getCollector adds an expired collector if class has none. Without placement classes, one collector serves both kinds.
+func (p *placer) getCollector(class protocol.BatchClass) *collector {
+	if class.Slots == 0 {
+		class = protocol.BatchClass{}
+	}
+	index := slices.IndexFunc(p.collectors, func(known *collector) bool { return known.class == class })
+	if index < 0 {
+		index, p.collectors = len(p.collectors), append(p.collectors, &collector{class: class})
+	}
+	return p.collectors[index]
+}
+
+// recordBatch takes a transfer of count objects, of which first is one.
+func (p *placer) recordBatch(receiver protocol.PeerID, first protocol.ObjectID, count int) {
+	settings, batchLimit := p.table.Orders.GetSettings(), p.estimateLoads().BatchLimit
+	switch current := p.getCollector(settings.GetBatchClass(first)); {
+	case receiver == current.peer && p.isCollecting(current, batchLimit):
+		current.count += count
+	case count <= batchLimit/2:
 		// The collector passes its first batch on after one epoch, so later batches would not join it.
-		lifetime := p.table.Orders.GetSettings().Epoch * 3 / 4
-		p.collector = collector{peer: receiver, count: count, expiresAt: p.reactor.GetNow() + lifetime}
+		lifetime := settings.GetEpochOf(first.GetKind()) * 3 / 4
+		*current = collector{class: current.class, peer: receiver, count: count, expiresAt: p.reactor.GetNow() + lifetime}
 	}
 }

@@ -33,7 +33,7 @@ const (
 type placer struct {
 	leaderContext
 	history     *placement.History
-	collector   collector
+	collectors  []*collector
 	searchCount int // Stores that wait for a receiver.
 }
 
@@ -82,22 +82,25 @@ func (p *placer) findReceiver(request *protocol.PrepareStore, budget searchBudge
 		done(0)
 		return
 	}
+	// A client sends one placement class in each store. The receiver splits the store of an older client at its first handoffs.
+	first := request.Items[0].Object
 	var collector protocol.PeerID
+	classCollector := p.getCollector(p.table.Orders.GetSettings().GetBatchClass(first))
 	if search.Candidates[0].IsCollector {
 		collector = search.Collector
 		// Concurrent stores must not all claim the same room.
-		p.recordBatch(collector, len(request.Items))
-		if p.reactor.GetNow() < p.collector.trustedUntil {
+		p.recordBatch(collector, first, len(request.Items))
+		if p.reactor.GetNow() < classCollector.trustedUntil {
 			done(collector)
 			return
 		}
 	}
 	selectReceiver := func(receiver protocol.PeerID) {
 		if receiver != collector && p.leader.IsCurrent() {
-			p.recordBatch(receiver, len(request.Items))
+			p.recordBatch(receiver, first, len(request.Items))
 		}
-		if receiver == p.collector.peer {
-			p.collector.trustedUntil = p.reactor.GetNow() + acceptanceLifetime
+		if receiver == classCollector.peer {
+			classCollector.trustedUntil = p.reactor.GetNow() + acceptanceLifetime
 		}
 		done(receiver)
 	}
@@ -149,12 +152,15 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 			}, true
 		},
 	}
-	search.Scale = placement.Scale{Epoch: p.table.Orders.GetSettings().Epoch, FairByteCount: hints.FairByteCount, TransferSize: search.Offer.ByteCount}
+	settings := p.table.Orders.GetSettings()
+	class := settings.GetBatchClass(request.Items[0].Object)
+	search.PreferClasses(class.Slots)
+	search.Scale = placement.Scale{Epoch: settings.Epoch, FairByteCount: hints.FairByteCount, TransferSize: search.Offer.ByteCount}
 	search.Offer.ShareLimit.UploadDuration = search.Scale.GetUploadBudget()
 	if isLarge {
 		search.Offer.ShareLimit.UploadDuration /= 2
-	} else if len(request.Items) <= hints.CollectorRoom && !slices.Contains(holders, hints.Collector) {
-		search.Collector = hints.Collector
+	} else if collector := hints.TakeCollector(class, len(request.Items)); !slices.Contains(holders, collector) {
+		search.Collector = collector
 	}
 	search.Candidates = search.DrawCandidates()
 	// Load decides only among the candidates that are preferred alike.

@@ -17,8 +17,13 @@ func (t *Table) GetDocumentCount() int { return t.index.Len() - t.parityCount }
 // GetUnrecoveredCount returns the number of documents whose damage is CodeUnrecovered.
 func (t *Table) GetUnrecoveredCount() int64 { return t.unrecoveredCount }
 
-// GetMeanObjectSize returns the mean size of the current copies, and at least 1.
-func (t *Table) GetMeanObjectSize() int64 { return max(1, t.byteCount/int64(max(1, t.index.Len()))) }
+// GetMeanDocumentSize returns the mean size of the current copies of documents, and at least 1.
+func (t *Table) GetMeanDocumentSize() int64 {
+	return max(1, (t.byteCount-t.parityByteCount)/int64(max(1, t.GetDocumentCount())))
+}
+
+// GetParityByteCount returns the size of all parity objects.
+func (t *Table) GetParityByteCount() int64 { return t.parityByteCount }
 
 func (t *Table) hasHistory(matches func(*sharedHistory) bool) bool {
 	for shared := range t.iterateHistories {
@@ -30,8 +35,13 @@ func (t *Table) hasHistory(matches func(*sharedHistory) bool) bool {
 }
 
 // HasCustody reports whether the custody of any object satisfies matches.
-func (t *Table) HasCustody(matches func(holder protocol.PeerID, heldSince protocol.Timestamp) bool) bool {
-	return t.hasHistory(func(shared *sharedHistory) bool { return matches(shared.getHolder(), shared.heldSince) })
+func (t *Table) HasCustody(matches func(holder protocol.PeerID, heldSince protocol.Timestamp, kind protocol.ObjectKind) bool) bool {
+	for shared, kind := range t.iterateHistories {
+		if matches(shared.getHolder(), shared.heldSince, kind) {
+			return true
+		}
+	}
+	return false
 }
 
 // MayNeedSpare reports whether any record is damaged, or names a holder that isRevoked accepts.

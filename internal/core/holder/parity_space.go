@@ -1,0 +1,112 @@
+package holder
+
+import (
+	"custody/internal/core/placement"
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+// Parity can be computed again and a document cannot, so parity yields its space. No admission of a document counts parity,
+// except for the bytes that are really free. Parity leaves some of those alone, and a peer that runs short of them hands parity off.
+// If no other peer has room either, the peer has its group release that parity. journal/placement-classes.md explains the shares.
+const (
+	// Parity enters a peer only up to maxParityShare of its storage, and repair only up to that share of its uplink's capacity.
+	maxParityShare = 0.85
+	// Above maxKeptShare of its storage a peer displaces parity. The gap to maxParityShare keeps that parity from returning.
+	maxKeptShare = 0.9
+	// A search that finds no room may have missed a peer, so only a batch that has already failed minReleaseFailureCount times is released.
+	minReleaseFailureCount = 2
+)
+
+// spaceClaim is the largest transfer of documents that the peer has recently refused only because parity had its space.
+type spaceClaim struct {
+	size      int64
+	expiresAt reactor.Instant
+}
+
+// getParityRoom returns the further bytes that leave documents their room, if the peer may fill share of its storage. It can be negative.
+func (r *Receiver) getParityRoom(share float64) int64 {
+	documentRoom := int64((1 - share) * float64(r.getStorage()))
+	if r.reactor.GetNow() < r.claim.expiresAt {
+		documentRoom = max(documentRoom, r.claim.size)
+	}
+	return r.getUnreservedBytes() - documentRoom
+}
+
+func (r *Receiver) needsSpace() bool { return r.getParityRoom(maxKeptShare) < 0 }
+
+// claimSpace makes room for the next offer of refused documents, if parity is what keeps them out.
+func (r *Receiver) claimSpace(refused *protocol.Offer) {
+	now, missingBytes := r.reactor.GetNow(), refused.ByteCount-r.getUnreservedBytes()
+	isLargest := now >= r.claim.expiresAt || refused.ByteCount >= r.claim.size
+	if refused.Kind == protocol.KindDocument && isLargest && missingBytes > 0 && missingBytes <= r.inventory.parityByteCount {
+		r.claim = spaceClaim{refused.ByteCount, now + protocol.GracePeriod}
+		r.scheduler.requestScheduling()
+	}
+}
+
+// displaceParity makes as much parity due as documents need space, the earliest deadlines first.
+func (r *Receiver) displaceParity() {
+	if r.inventory.parityCount == 0 || !r.needsSpace() {
+		return
+	}
+	missingBytes := -r.getParityRoom(maxKeptShare)
+	_, batches := splitByKind(r.inventory.batches)
+	for _, b := range batches {
+		if missingBytes <= 0 {
+			return
+		}
+		if b.group.contact.isBlocked {
+			continue
+		}
+		if !b.hold.isDisplaced {
+			r.policy.displaceBatch(b)
+		}
+		for _, held := range filterCopies(b.copies, func(held *heldCopy) bool { return !held.isDamaged() && !held.isRetained }) {
+			missingBytes -= held.label.Size
+		}
+	}
+}
+
+// isTooLoadedForRepair reports whether repair would leave the uplink too little room for rotation.
+func (r *Receiver) isTooLoadedForRepair(offer *protocol.Offer) bool {
+	uploadBudget := placement.Scale{Epoch: r.policy.getEpoch()}.GetUploadBudget()
+	capacity := float64(r.link.GetUplink()) * uploadBudget.Seconds()
+	// Every output leaves at once, so it counts with its whole size.
+	return offer.IsRepair && !offer.IsUrgent && capacity > 0 && float64(r.getExpectedLoad().ByteCount+offer.ByteCount) > maxParityShare*capacity
+}
+
+// mustLeave reports whether a batch of parity may not stay even if no peer has room for it. After a plain stop the peer returns with it.
+func (s *Sender) mustLeave(b *batch) bool {
+	return s.isEvacuationAnnounced() || s.isWitness(b.group.id) || b.hold.isDisplaced && s.needsSpace()
+}
+
+// finishUnplacedParity ends a handoff of parity that has found no receiver.
+func (s *Sender) finishUnplacedParity(outgoing *handoff) {
+	head := outgoing.copies[0].batch
+	if s.mustLeave(head) && outgoing.lacksSpace && !outgoing.isRescue && head.retry.failureCount >= minReleaseFailureCount {
+		s.releaseParity(outgoing)
+		return
+	}
+	s.finishHandoff(outgoing, phaseCurrent)
+	if outgoing.lacksSpace {
+		// A full archive may stay so for months, and each search costs many handshakes.
+		backoff := reactor.Backoff{Min: handoffBackoff.Min, Max: s.getSettings().GetHeartbeatInterval()}
+		head.retry.idleUntil = s.reactor.GetNow() + s.reactor.AddJitter(backoff.GetDelay(head.retry.failureCount))
+	}
+}
+
+// releaseParity asks the group to drop the records of a handoff's copies. Only the next copy status lets the peer wipe them.
+func (s *Sender) releaseParity(outgoing *handoff) {
+	callGroup(s.localPeer, outgoing.group.id, &protocol.ReleaseParity{Copies: getRefs(outgoing.copies)}, commandTimeout, func(_ *protocol.Done, err error) {
+		if err == nil {
+			for _, held := range outgoing.copies {
+				held.isRetained = true
+			}
+			// The other copies of these batches follow at once, in handoffs of the usual size.
+			outgoing.skipsBackoff = true
+			outgoing.copies[0].batch.retry.sizeLimit = 0
+		}
+		s.finishHandoff(outgoing, phaseUnconfirmed)
+	})
+}
