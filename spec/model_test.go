@@ -151,6 +151,7 @@ func TestProtocolHasNoViolation(t *testing.T) {
 		"a quorum read beside 3 entries":                    {quorumReadModel},
 		"a client beside 2 revoked peers":                   {standingModel},
 		"2 crashes of 1 of 5 voters":                        {restartModel},
+		"2 crashes of 1 of 5 voters beside a silent one":    {restartModel, "-DALLOWS_SILENT_VOTER"},
 		"4 crashes among 2 of 3 voters":                     {restartModel, "-DVOTER_COUNT=3", "-DFIRST_FAULTY=1", "-DMAX_CRASH_COUNT=4"},
 	} {
 		t.Run(name, func(t *testing.T) {

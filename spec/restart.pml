@@ -28,6 +28,7 @@ byte length[VOTER_COUNT];
 bool hasVoted[VOTER_COUNT]; /* In term 2, which ends its part in term 1. */
 
 /* In memory that outlasts the process. */
+bool isFenced[VOTER_COUNT]; /* It has left term 1, and may still vote in term 2. */
 bool hasWatermark[VOTER_COUNT] = true;
 
 /* In the process. */
@@ -49,6 +50,9 @@ byte crashCount;
 #if defined(WEAKEN_MAJORITY_ADMITS)
 #define hasEnoughAnswers(replica) (COUNT(answered[replica]) >= MAJORITY)
 #elif defined(WEAKEN_MAJORITY_OF_OTHERS_ADMITS)
+#define hasEnoughAnswers(replica) (COUNT(answered[replica]) > MAJORITY)
+#elif defined(ALLOWS_SILENT_VOTER)
+/* The variant above, which is safe if the answering voters are fenced. The monitors only matter after several restores. */
 #define hasEnoughAnswers(replica) (COUNT(answered[replica]) > MAJORITY)
 #else
 #define hasEnoughAnswers(replica) (answered[replica] == ALL_VOTERS)
@@ -89,6 +93,9 @@ inline restart(replica) {
 }
 
 inline poll(replica, other) {
+#ifdef ALLOWS_SILENT_VOTER
+	isFenced[replica] = true; isFenced[other] = true;
+#endif
 	answered[replica] = answered[replica] | BIT(other);
 	floorLength[replica] = MAX(floorLength[replica], length[other]);
 	hasSeenTerm2[replica] = hasSeenTerm2[replica] || hasVoted[other]
@@ -100,7 +107,7 @@ inline poll(replica, other) {
 active [VOTER_COUNT] proctype replica() {
 end:	do
 	:: d_step { /* Append, or replicate. */
-		!isWaiting[_pid] && !hasVoted[_pid] && length[_pid] < (_pid == LEADER -> MAX_LENGTH : length[LEADER]) ->
+		!isWaiting[_pid] && !hasVoted[_pid] && !isFenced[_pid] && length[_pid] < (_pid == LEADER -> MAX_LENGTH : length[LEADER]) ->
 		length[_pid]++;
 		acknowledgements[length[_pid]] = acknowledgements[length[_pid]] | BIT(_pid);
 		saveWatermark(_pid);
@@ -119,7 +126,7 @@ end:	do
 	:: atomic { /* The machine reboots. */
 		mayCrash ->
 #ifndef WEAKEN_WATERMARK_OUTLASTS_REBOOT
-		hasWatermark[_pid] = false;
+		hasWatermark[_pid] = false; isFenced[_pid] = false;
 #endif
 		if
 		:: skip

@@ -106,7 +106,7 @@ func TestRestoreDuringAHandoffLosesNoDocument(t *testing.T) {
 	t.Parallel()
 	for name, endSender := range map[string]func(*host){"absent sender": (*host).destroyHost, "present sender": func(*host) {}} {
 		t.Run(name, func(t *testing.T) {
-			runScript(t, threeVoterShape, func(c *cluster) {
+			runScript(t, unmonitoredShape, func(c *cluster) {
 				c.restoreDuringHandoff(endSender)
 				c.assertFirstObjectIs(1)
 				c.assertOneCopyAfterRotation(c.listOracleRecords())
@@ -117,7 +117,7 @@ func TestRestoreDuringAHandoffLosesNoDocument(t *testing.T) {
 
 func TestRestoreDuringAHandoffWipesNothingAtTheBaseFormat(t *testing.T) {
 	t.Parallel()
-	size := threeVoterShape
+	size := unmonitoredShape
 	size.startsAtBaseFormat = true
 	runScript(t, size, func(c *cluster) {
 		c.restoreDuringHandoff((*host).destroyHost)

@@ -24,6 +24,8 @@ var orderKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 type shape struct {
 	startsAtBaseFormat bool // As an archive that release c229af4 created.
 	Parity             bool // The initial value of that setting.
+	// lacksMonitors makes every peer refuse that role, as if the monitors had been restored too. They would stop a restored group at once.
+	lacksMonitors bool
 
 	peerCount, groupCount, witnessCount int
 	objectCount, clientCount            int
@@ -161,6 +163,9 @@ func (c *cluster) startProcess(caller protocol.Caller, address string, table *di
 	process.ResolveAddress = func(id protocol.PeerID) string {
 		record, _ := table.Peers.GetPeer(id)
 		return record.Address
+	}
+	if c.lacksMonitors && caller.Role == protocol.RolePeer {
+		process.Post(0, func() { refuseMonitorRole(process) }) // It follows the start of the node, whose handler it replaces.
 	}
 	return process
 }

@@ -49,7 +49,7 @@ func (c *cluster) restoreAfterPowerFailure(backups []hostBackup, entryCount int)
 
 // runWithLostWrites runs script after stores or handoffs that follow the backups of all witnesses.
 func runWithLostWrites(t *testing.T, script func(c *cluster, backups []hostBackup, entryCount int, losesStores bool)) {
-	size := threeVoterShape
+	size := unmonitoredShape
 	size.peerCount, size.objectCount = 9, 10
 	for _, losesStores := range []bool{false, true} {
 		for _, entryCount := range []int{0, 200} {
@@ -239,7 +239,7 @@ func TestCopyThatWasNeverRecordedStopsNoGroupAfterAPowerFailure(t *testing.T) {
 
 func TestRunningHolderKeepsACopyWhoseCommitTheRestoredWitnessesLack(t *testing.T) {
 	t.Parallel()
-	runScript(t, threeVoterShape, func(c *cluster) {
+	runScript(t, unmonitoredShape, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
 		c.waitForStep(stepBytesReceived)
 		sender := c.getHolder(c.objects[0])

@@ -85,10 +85,15 @@ func TestConcurrentDeletesWithOneKeyApplyOnce(t *testing.T) {
 				}
 
 				var stored *operation
-				deliverCommit := c.holdMessages(isGroupRequest[*protocol.Commit])
+				isCommitHeld := false
+				deliverCommit := c.holdMessages(func(from, to *host, message protocol.Message) bool {
+					isCommit := isGroupRequest[*protocol.Commit](from, to, message)
+					isCommitHeld = isCommitHeld || isCommit
+					return isCommit
+				})
 				activeCount++
 				cl.process.Run(func() { stored = cl.storeObjects(c.objects[:1], smallObjectSize, false, func() { activeCount-- })[0] })
-				c.RunFor(200 * time.Millisecond)
+				c.assertTrue(c.RunUntil(time.Second, func() bool { return isCommitHeld }), "the receiver has sent no Commit")
 				holdsAcknowledgements := !testCase.isFirstApplied
 				deliverAcknowledgements := c.holdMessages(func(_, _ *host, message protocol.Message) bool {
 					return holdsAcknowledgements && hasRaftMessage(message, raftpb.MsgAppResp)

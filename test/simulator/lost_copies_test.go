@@ -54,7 +54,9 @@ func TestPeerThatLostCopiesReceivesNothingUntilItIsCleared(t *testing.T) {
 // The group names a copy that its holder has since handed off.
 func TestRestoredWitnessesBlameNoDiskOfARunningHolder(t *testing.T) {
 	t.Parallel()
-	runScript(t, spareShape, func(c *cluster) {
+	size := spareShape
+	size.lacksMonitors = true
+	runScript(t, size, func(c *cluster) {
 		c.setRotationPaused(true)
 		c.loadObjects(smallObjectSize)
 		c.RunFor(5 * time.Second)

@@ -14,6 +14,58 @@ var multiraftMutations = []mutation{
 		original: "case len(retained.silentPeers) > 0:", replacement: "case len(retained.silentPeers) > poll.newest.CountVoters()/5:",
 	},
 	{
+		name: "two of five voters may be silent", file: "core/multiraft/restart/silent_voters.go", tests: "WaitsBesideTwoSilentVoters",
+		original: "route.CountVoters()-3", replacement: "route.CountVoters()-1",
+	},
+	{
+		name: "voters are not fenced", file: "core/multiraft/restart/silent_voters.go", tests: "SilentLeaderCommitsNoEntry",
+		original: "answer.Term >= check.fenceTerm", replacement: "true",
+	},
+	{
+		name: "one monitor vouches", file: "core/multiraft/restart/silent_voters.go", tests: "NeedTwoMonitors",
+		original: "answeringCount >= protocol.MonitorQuorum", replacement: "answeringCount >= 1",
+	},
+	{
+		name: "monitor without a record vouches", file: "core/multiraft/restart/check.go", tests: "NeedTwoMonitors",
+		original: "saved.Term != 0 && ", replacement: "",
+	},
+	{
+		name: "position of a monitor ignored", file: "core/multiraft/restart/check.go", tests: "SilentVoterSeeds",
+		original: "LogTail{saved.Term, saved.Command.Position.GetIndex()}", replacement: "LogTail{}",
+	},
+	{
+		name: "monitor record before a gap restored", file: "core/multiraft/records.go", tests: "MonitorWithADamagedLog",
+		original: "followsGap, monitorRecords = true, nil", replacement: "followsGap = true",
+	},
+	{
+		name: "monitor record never written", file: "core/multiraft/monitor_records.go", tests: "RebootOfAllPeersResumes",
+		original: "case !isStored(record):", replacement: "case true:",
+	},
+	{
+		name: "restored leader replaces a monitor record", file: "core/multiraft/monitor_records.go", tests: "MonitorsStopAGroup",
+		original: "case isSaved && saved.Commit != message.Replaced:", replacement: "case isSaved && false:",
+	},
+	{
+		name: "only the named monitors are polled", file: "core/multiraft/poller.go", tests: "MonitorsThatASplitHasReplaced",
+		original: "r.group, candidateCount, candidateCount,", replacement: "r.group, 0, 0*candidateCount,",
+	},
+	{
+		name: "write reported after one monitor", file: "core/witness/monitors.go", tests: "ReportedOnlyOnceTwoMonitors",
+		original: "savedCount >= min(len(named.Peers), protocol.MonitorQuorum)", replacement: "savedCount >= min(len(named.Peers), 1)",
+	},
+	{
+		name: "record reported before the monitors", file: "core/witness/monitors.go", tests: "ReportedOnlyOnceTwoMonitors",
+		original: "case *protocol.GetRecord, *protocol.ListRecords:", replacement: "case *protocol.ListRecords:",
+	},
+	{
+		name: "replaced monitor is never told", file: "core/witness/monitors.go", tests: "ReplacedMonitorsLearn",
+		original: "return isTimeDue\n", replacement: "return false\n",
+	},
+	{
+		name: "voter of a lost history keeps answering", file: "core/multiraft/trust.go", tests: "WhoseCommittedEntriesTheGroupHasLost",
+		original: "if reported.Index <= r.commit &&", replacement: "if false &&",
+	},
+	{
 		name: "foreign copy stops no group", file: "core/multiraft/foreign_copies.go", tests: "CopyThatRestoredWitnesses",
 		original: "|| l.reactor.GetNow() >= r.rollbackEvidenceDeadline", replacement: "|| true",
 	},
@@ -55,7 +107,7 @@ var multiraftMutations = []mutation{
 	},
 	{
 		name: "required log tail includes a learner that cannot campaign", file: "core/multiraft/restart/decision.go", tests: "UnawarePromotedLearner",
-		original: "!ownView.IsLearner", replacement: "(!ownView.IsLearner || true)",
+		original: "if !isUnawareOfPromotion(answer) {", replacement: "if true {",
 	},
 	{
 		name: "required log tail never lowered", file: "core/multiraft/restart/decision.go", tests: "FloorFalls",
@@ -67,7 +119,7 @@ var multiraftMutations = []mutation{
 	},
 	{
 		name: "required log tail forgets a silent voter", file: "core/multiraft/restart/decision.go", tests: "FloorOutlasts",
-		original: "required := retained.freshest", replacement: "required := retained.freshest\nif facts.Phase == PhaseRunning && current.hasMajority {\nrequired = current.freshest\n}",
+		original: "required = retained.freshest", replacement: "required = retained.freshest\nif facts.Phase == PhaseRunning && current.hasMajority {\nrequired = current.freshest\n}",
 	},
 	{
 		name: "volatile watermark below the required log tail", file: "core/multiraft/trust.go", tests: "FloorOutlasts",

@@ -5,7 +5,8 @@ import (
 	"time"
 )
 
-// TestPowerFailureSeeds cuts the power of every host under load. One witness loses its disk, so the others wait for a recovery.
+// TestPowerFailureSeeds cuts the power of every host under load. One witness loses its disk, so the others wait for a recovery,
+// or race it if they can resume beside a silent voter.
 func TestPowerFailureSeeds(t *testing.T) {
 	t.Parallel()
 	const seedDivisor = 4
@@ -41,7 +42,8 @@ func runPowerFailure(c *cluster) {
 		s.destroyWitness(witnesses[0])
 	}
 	c.startPeersExcept()
-	for deadline := c.GetNow() + recoveryTimeout; !s.isRecovered(); c.RunFor(time.Second) {
+	hasResumed := func() bool { return s.isMajorityLost() && !c.isWitness(witnesses[0], 0) && c.checkGroups() == nil }
+	for deadline := c.GetNow() + recoveryTimeout; !s.isRecovered() && !hasResumed(); c.RunFor(time.Second) {
 		c.assertTrue(c.GetNow() < deadline, "the recovery has not finished after %s; route %+v", recoveryTimeout, s.group.route)
 		s.runAdministrator()
 	}

@@ -266,7 +266,7 @@ func TestKnownIssueWitnessThatIsLateForTheFirstUpgradeStopsItsGroup(t *testing.T
 	t.Parallel()
 	var violation error
 	size := threeVoterShape
-	size.peerCount, size.witnessCount = 10, 5
+	size.peerCount, size.witnessCount, size.startsAtBaseFormat = 10, 5, true
 	runPausedScript(t, size, func(c *cluster) {
 		late := c.listWitnesses()[0]
 		c.cutPowerOfAllHosts()

@@ -27,7 +27,7 @@ func runEveryFifthSeed(t *testing.T, drawShape func(*simnet.World) shape, scenar
 func TestDivergedHistorySeeds(t *testing.T) {
 	t.Parallel()
 	runEveryFifthSeed(t, func(world *simnet.World) shape {
-		size := threeVoterShape
+		size := unmonitoredShape
 		size.peerCount, size.objectCount = 20, 2+world.Random.IntN(10)
 		return size
 	}, func(c *cluster) {
@@ -80,7 +80,7 @@ func TestCheckThatOutlastsTheHandoffOfAnAliasOrdersNoWipe(t *testing.T) {
 
 // runEqualVersions runs check in six archives whose two histories have stored one version each.
 func runEqualVersions(t *testing.T, check func(c *cluster, stored []protocol.Record)) {
-	size := threeVoterShape
+	size := unmonitoredShape
 	size.peerCount, size.objectCount = 20, 1
 	caseCount := 0
 	for seed := uint64(0); caseCount < 6; seed++ {
@@ -123,7 +123,7 @@ func (c *cluster) checkEqualVersions(stored []protocol.Record) {
 
 func TestRecoveryKeepsCopiesWithAHistoryIDAfterTheIntactWitnessIsReplaced(t *testing.T) {
 	t.Parallel()
-	size := threeVoterShape
+	size := unmonitoredShape
 	size.peerCount, size.objectCount = 20, 10
 	runScript(t, size, func(c *cluster) { c.assertCopiesExist(runDivergedHistories(c, true, func() {})) })
 }
@@ -131,7 +131,7 @@ func TestRecoveryKeepsCopiesWithAHistoryIDAfterTheIntactWitnessIsReplaced(t *tes
 // The intact witness cannot tell its replacement by the second history from one during an ordinary absence, and deletes its log.
 func TestKnownIssueResumedWitnessesReplaceTheOnlyIntactOne(t *testing.T) {
 	t.Parallel()
-	size := threeVoterShape
+	size := unmonitoredShape
 	size.peerCount, size.objectCount = 20, 10
 	var violation error
 	runScript(t, size, func(c *cluster) {

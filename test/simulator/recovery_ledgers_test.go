@@ -385,6 +385,7 @@ func checkDeleteRetriesInAClosedGroup(t *testing.T, delaysLaterIDs bool) {
 	runScript(t, mergeShape, func(c *cluster) {
 		c.setRotationPaused(true)
 		c.loadObjects(smallObjectSize)
+		c.waitForMonitors() // Any entry between recordDiscard and the delete would undo the former.
 		runDeletion := func(deletion *clientcore.Deletion) (result error) {
 			c.runOperations(1, func(cl *client, _ int, done func()) {
 				cl.operations.StartDeletion(deletion, operationTimeout, func(err error) {

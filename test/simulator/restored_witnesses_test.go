@@ -83,7 +83,9 @@ func (c *cluster) moveGroupAndRestoreWitnesses() {
 	c.RunFor(2 * time.Second)
 }
 
-var restoreShape = shape{peerCount: 9, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: time.Hour}
+var unmonitoredShape = shape{lacksMonitors: true, peerCount: 7, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: 10 * time.Second}
+
+var restoreShape = shape{lacksMonitors: true, peerCount: 9, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: time.Hour}
 
 func TestClientsAcceptNoAnswerOfRestoredWitnessesWhoseGroupHasMoved(t *testing.T) {
 	t.Parallel()
@@ -153,7 +155,7 @@ func TestRestoredWitnessesThatANewerRouteListsAnswerNothing(t *testing.T) {
 
 func TestRecreatedReplicasOfAGroupThatHasRunDoNotVote(t *testing.T) {
 	t.Parallel()
-	runScript(t, threeVoterShape, func(c *cluster) {
+	runScript(t, unmonitoredShape, func(c *cluster) {
 		c.setRotationPaused(true)
 		c.loadObjects(smallObjectSize)
 		backups := c.backUpWitnesses()
@@ -166,10 +168,10 @@ func TestRecreatedReplicasOfAGroupThatHasRunDoNotVote(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestoreOfEveryWitnessUndoesWrites(t *testing.T) {
+func TestKnownIssueRestoreOfEveryWitnessAndMonitorUndoesWrites(t *testing.T) {
 	t.Parallel()
 	var violation error
-	runScript(t, threeVoterShape, func(c *cluster) {
+	runScript(t, unmonitoredShape, func(c *cluster) {
 		c.setRotationPaused(true)
 		c.assertResult(c.readFirstObject(), resultNotFound)
 		backups := c.backUpWitnesses()

@@ -81,8 +81,8 @@ func TestDelayedChunkDoesNotCompleteAnotherSnapshotOfItsIndex(t *testing.T) {
 		var firstPosition protocol.Position
 		isCompared := false
 		c.Intercept = func(_, _ protocol.PeerID, envelope protocol.Envelope, deliver func()) bool {
-			if _, isOffer := envelope.Body.Message.(*protocol.Offer); isOffer && !isCompared {
-				return true // The learner's handoffs would advance the index.
+			if _, isOffer := envelope.Body.Message.(*protocol.Offer); (isOffer || isMonitorSave(nil, nil, envelope.Body.Message)) && !isCompared {
+				return true // The learner's handoffs would advance the index, and so would its replacement as a monitor.
 			}
 			chunk, isChunk := envelope.Body.Message.(*protocol.SnapshotChunk)
 			c.assertTrue(!isChunk || chunk.Offset > 0 || len(lastChunks) < 2, "the delayed chunk made the second snapshot fail")

@@ -43,7 +43,7 @@ func (p *Peers) isExpired(id protocol.PeerID) bool {
 	return record.IsExpired()
 }
 
-// GetMonitors returns up to count peers that keep a group's watermarks: the first eligible peers outside its route on the
+// GetMonitors returns up to count candidates for a group's monitors: the first eligible peers outside its route on the
 // ring of peer IDs, from a hash of the group. It adds up to formerCount peers before the last of them that only their absence
 // or a fault excludes, because the table of an earlier leader may have lacked that report.
 // Most absences in a split are never reported, so up to formerCount peers that isSuspect selects are included but not counted.

@@ -16,6 +16,7 @@ type checkpoint struct {
 	images       []*replicaImage
 	byReplica    map[*Replica]*replicaImage
 	encodedCount int // Of images.
+	monitorStore *monitorStore
 }
 
 type replicaImage struct {
@@ -25,7 +26,7 @@ type replicaImage struct {
 }
 
 func (h *Host) beginCheckpoint() *checkpoint {
-	c := &checkpoint{byReplica: map[*Replica]*replicaImage{}}
+	c := &checkpoint{byReplica: map[*Replica]*replicaImage{}, monitorStore: h.monitorStore}
 	for _, replica := range h.ordered {
 		if replica.machine != nil {
 			c.addReplica(replica)
@@ -85,6 +86,9 @@ func (i *replicaImage) encodePart(budget int) (encodedSize int) {
 func (c *checkpoint) listRecords() (records [][]byte) {
 	for _, image := range slices.DeleteFunc(c.images, func(image *replicaImage) bool { return image.replica.isDeleted }) {
 		records = append(records, encodeRecord(image.writes...))
+	}
+	if selected := c.monitorStore.selectCheckpointRecords(); len(selected) > 0 {
+		records = append(records, protocol.Encode(&protocol.WitnessRecord{MonitorRecords: selected}))
 	}
 	return records
 }

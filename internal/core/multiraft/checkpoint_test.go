@@ -72,6 +72,7 @@ func TestLogRestoresEveryWriteThroughoutACheckpoint(t *testing.T) {
 	f.Host = &Host{reactor: reactor.New(reactor.Config{Clock: f, Random: rand.New(rand.NewPCG(1, 2))})}
 	f.handleLeaderChange = func(*Replica) {}
 	f.writer = newLogWriter(f.reactor, f, nil, f.beginCheckpoint)
+	f.monitorStore = &monitorStore{}
 	for group := range protocol.GroupID(4) {
 		f.storeObjects(f.createReplica(group), 2500)
 	}
@@ -90,7 +91,7 @@ func TestLogRestoresEveryWriteThroughoutACheckpoint(t *testing.T) {
 		}
 		f.now += timing.PartInterval
 		f.reactor.Flush()
-		states, err := restoreStates(f.records, ledger.Decoder{})
+		states, _, err := restoreStates(f.records, ledger.Decoder{})
 		testassert.RequireNoError(t, err)
 		if f.rewriteCount > 0 && len(states) != len(f.ordered) {
 			t.Fatalf("the checkpoint has %d replicas, expected %d", len(states), len(f.ordered))

@@ -31,25 +31,21 @@ func (l *Leader) MayBeRestoredWithin(duration time.Duration) bool {
 	return l.reactor.GetNow() < l.replica.rollbackEvidenceDeadline-rollbackEvidencePeriod+duration
 }
 
-// DisqualifyGroup stops a group whose log a foreign copy of holder contradicts, so that a recovery adopts such copies.
-// Any peer can claim one. So it does nothing after rollbackEvidencePeriod.
-func (l *Leader) DisqualifyGroup(holder protocol.PeerID) {
+// DisqualifyGroup stops a group whose log a foreign copy or a monitor record on peer contradicts, so that a recovery adopts the lost stores.
+// Any peer can claim either. So it does nothing after rollbackEvidencePeriod.
+func (l *Leader) DisqualifyGroup(peer protocol.PeerID) {
 	r := l.replica
 	if !l.IsCurrent() || l.reactor.GetNow() >= r.rollbackEvidenceDeadline {
 		return
 	}
 	l.reactor.Logger.Error("the witnesses of a group have lost entries, probably by a restore: run 'custody recover-group --all --accept-lost-writes'",
-		"group", r.group, "remote_id", holder)
-	proof := &protocol.RecordWatermarks{Group: r.group}
+		"group", r.group, "remote_id", peer)
+	var proof []protocol.Watermark
 	for _, member := range l.GetGroupConfig().Members {
-		proof.Watermarks = append(proof.Watermarks, protocol.Watermark{Replica: member.Replica, Sequence: rolledBackSequence})
+		proof = append(proof, protocol.Watermark{Replica: member.Replica, Sequence: rolledBackSequence})
 	}
-	for _, member := range l.GetGroupConfig().Members {
-		if member.Replica != r.id {
-			l.reactor.Notify(member.Peer, proof)
-		}
-	}
-	r.mergeWatermarks(proof.Watermarks)
+	r.sendWatermarks(proof)
+	r.mergeWatermarks(proof)
 }
 
 // IsMajorityRolledBack reports whether marks prove a rollback of most voters of route, as those of DisqualifyGroup do.

@@ -54,6 +54,9 @@ var (
 		&protocol.RaiseFormat{Version: protocol.FormatVersioned}, &protocol.AddDisputes{Holder: 1, Objects: []protocol.ObjectID{{1}}},
 		&protocol.AddDisputes{Holder: 2, Objects: []protocol.ObjectID{{2}}}, &protocol.EndDisputes{Holder: 1},
 	}}
+	monitorFixture = fixture{"testdata/v1/monitor_record", "testdata/v1/monitor_ledger", []protocol.Command{
+		&protocol.RaiseFormat{Version: protocol.FormatVersioned}, &protocol.SetMonitors{Peers: []protocol.PeerID{5, 6, 7}},
+	}}
 	raiseFixture = fixture{"testdata/v1/raise_record", "testdata/v1/raise_ledger", []protocol.Command{
 		&protocol.RaiseFormat{Version: protocol.FormatVersioned}, &protocol.RaiseFormat{Version: protocol.FormatBase},
 	}}
@@ -127,7 +130,7 @@ func (f fixture) replayRecord(t *testing.T) *ledger.Ledger {
 	}
 	record, err := os.ReadFile(f.recordPath)
 	testassert.RequireNoError(t, err)
-	states, err := restoreStates([][]byte{record}, ledger.Decoder{})
+	states, _, err := restoreStates([][]byte{record}, ledger.Decoder{})
 	testassert.RequireNoError(t, err)
 	replayed := states[0].machine.(*ledger.Ledger)
 	replayed.GetTimeline().Reset(replayed.GetApplied()) // The releases of the fixtures have none.
@@ -176,6 +179,12 @@ func TestRecordOfDisputesReplaysToItsSnapshot(t *testing.T) {
 	}
 }
 
+func TestRecordOfMonitorsReplaysToItsSnapshot(t *testing.T) {
+	if monitors := monitorFixture.replayRecord(t).GetMonitors(); !slices.Equal(monitors.Peers, []protocol.PeerID{5, 6, 7}) {
+		t.Errorf("the snapshot has the monitors %v, expected 5, 6 and 7", monitors.Peers)
+	}
+}
+
 func TestRecordOfForkReplaysToItsSnapshot(t *testing.T) { forkFixture.replayRecord(t) }
 
 func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
@@ -189,7 +198,7 @@ func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 
 func TestFixtureHasEveryCommand(t *testing.T) {
 	isCovered := map[string]bool{}
-	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands, raiseFixture.commands, forkFixture.commands, disputeFixture.commands) {
+	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands, raiseFixture.commands, forkFixture.commands, disputeFixture.commands, monitorFixture.commands) {
 		isCovered[protocol.GetMessageName(command)] = true
 	}
 	for _, message := range protocol.CreateEmptyMessages() {

@@ -42,17 +42,16 @@ type Host struct {
 
 	volatileWatermarks WatermarkStore
 
-	replicas           map[protocol.GroupID]*Replica
-	ordered            []*Replica // The same replicas, for deterministic iteration.
-	tickTimer          *reactor.Timer
-	dirty              []*Replica // Replicas that may have a Raft Ready.
-	outbox             []outgoingBatch
-	unsentRounds       []*idleRound
-	sentRounds         []*idleRound                      // Unanswered, oldest first.
-	monitored          map[protocol.GroupID]watermarkSet // Watermarks of groups without a local replica.
-	monitoredByMembers map[protocol.GroupID]watermarkSet // Those that a listed member has reported.
-	removalPolls       removalPollQueue
-	isStopping         bool
+	replicas     map[protocol.GroupID]*Replica
+	ordered      []*Replica // The same replicas, for deterministic iteration.
+	tickTimer    *reactor.Timer
+	dirty        []*Replica // Replicas that may have a Raft Ready.
+	outbox       []outgoingBatch
+	unsentRounds []*idleRound
+	sentRounds   []*idleRound // Unanswered, oldest first.
+	monitorStore *monitorStore
+	removalPolls removalPollQueue
+	isStopping   bool
 
 	beginLeadership    func(*Leader) LeaderObserver
 	handleLeaderChange func(*Replica)
@@ -83,16 +82,16 @@ func NewHost(config Config) (*Host, error) {
 	r, table := config.Reactor, config.Table
 	h := &Host{
 		reactor: r, table: table, decoder: config.Decoder, volatileWatermarks: config.VolatileWatermarks,
-		replicas: map[protocol.GroupID]*Replica{}, monitored: map[protocol.GroupID]watermarkSet{},
-		monitoredByMembers: map[protocol.GroupID]watermarkSet{},
-		beginLeadership:    config.BeginLeadership, handleLeaderChange: config.HandleLeaderChange,
+		replicas:        map[protocol.GroupID]*Replica{},
+		beginLeadership: config.BeginLeadership, handleLeaderChange: config.HandleLeaderChange,
 	}
 	h.tickTimer = r.NewTimer(h.tickReplicas)
 	h.writer = newLogWriter(r, config.Log, config.Records, h.beginCheckpoint)
-	states, err := restoreStates(config.Records, config.Decoder)
+	states, monitorRecords, err := restoreStates(config.Records, config.Decoder)
 	if err != nil {
 		return nil, err
 	}
+	h.monitorStore = newMonitorStore(r, table, h.writer, monitorRecords)
 	for _, state := range states {
 		restored := h.addReplica(state)
 		table.Routes.MergeGroupConfig(restored.getGroupConfig())
@@ -141,7 +140,10 @@ func (h *Host) GetStatus() Status {
 }
 
 // IsEmpty reports whether the peer has no replica and its disk has no custody log.
-func (h *Host) IsEmpty() bool { return len(h.ordered) == 0 && h.writer.isEmpty() }
+// The log of an evacuating peer has then lost its monitor records too.
+func (h *Host) IsEmpty() bool {
+	return len(h.ordered) == 0 && h.writer.isIdle() && (h.writer.size == 0 || h.monitorStore.isOnDisk)
+}
 
 // ObserveApplied sets a callback that runs after a running replica applies an entry of the given Raft term.
 func (h *Host) ObserveApplied(observer func(group protocol.GroupID, position protocol.Position, term uint64)) {
@@ -168,9 +170,6 @@ func (h *Host) GetUplink() int64 {
 func (h *Host) addReplica(state *replicaState) *Replica {
 	added := newReplica(h, state)
 	h.replicas[state.group], h.ordered = added, append(h.ordered, added)
-	added.watermarks.mergeMarks(h.monitored[state.group])
-	delete(h.monitored, state.group)
-	delete(h.monitoredByMembers, state.group)
 	h.tickTimer.RunWithin(h.reactor.AddJitter(timing.TickInterval))
 	return added
 }
@@ -224,10 +223,6 @@ func (h *Host) handleDisconnect(peer protocol.PeerID) {
 	for _, replica := range h.ordered {
 		replica.election.handleDisconnect(peer)
 	}
-}
-
-func (h *Host) isValidGroup(group protocol.GroupID) bool {
-	return int(group) < h.table.GetArchive().GroupCount
 }
 
 // BeginStop makes the replicas refuse a transfer of leadership.

@@ -36,10 +36,8 @@ type Leader struct {
 	inheritedIndex uint64 // Of the last entry of an earlier term.
 	reads          readQueue
 
-	followers          map[protocol.ReplicaID]*followerState
-	lastChangeIndex    uint64 // No later entry is a configuration change.
-	reportedMonitors   []protocol.PeerID
-	reportedWatermarks []protocol.Watermark
+	followers       map[protocol.ReplicaID]*followerState
+	lastChangeIndex uint64 // No later entry is a configuration change.
 }
 
 func newLeader(r *Replica, term uint64) *Leader {
@@ -64,11 +62,6 @@ func (l *Leader) GetStateMachine() statemachine.StateMachine { return l.replica.
 
 // GetGroupConfig returns the applied configuration.
 func (l *Leader) GetGroupConfig() protocol.GroupConfig { return l.replica.getGroupConfig() }
-
-func (l *Leader) tickLeadership() {
-	l.reportWatermarks()
-	l.observer.HandleTick()
-}
 
 // failRequests ends the waiting requests. Their callers repeat them at the next leader.
 func (l *Leader) failRequests() {
@@ -106,6 +99,11 @@ func (l *Leader) finishProposal(number uint64, reply protocol.Message) {
 // HasAppliedEarlierTerms reports whether the state machine reflects every entry that an earlier leader has appended.
 func (l *Leader) HasAppliedEarlierTerms() bool {
 	return l.replica.getAppliedIndex() >= l.inheritedIndex
+}
+
+// HasAppliedOwnEntry reports whether an entry of this term has committed and been applied.
+func (l *Leader) HasAppliedOwnEntry() bool {
+	return l.replica.getTerm(l.replica.getAppliedIndex()) == l.term
 }
 
 // GetFirstRetainedIndex returns the index of the oldest entry that the leader still has in memory.

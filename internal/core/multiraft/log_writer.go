@@ -39,8 +39,8 @@ type logWriter struct {
 	log             Log
 	beginCheckpoint func() *checkpoint
 
-	queued    []protocol.ReplicaWrite
-	callbacks []func() // Run in order once the queued writes, and all earlier ones, are durable.
+	queued    protocol.WitnessRecord
+	callbacks []func() // One for each queued write. They run in order once those writes, and all earlier ones, are durable.
 
 	isWriting bool
 	hasFailed bool
@@ -66,7 +66,10 @@ func newLogWriter(r *reactor.Reactor, log Log, records [][]byte, beginCheckpoint
 	return w
 }
 
-func (w *logWriter) isEmpty() bool { return w.size == 0 && !w.isWriting }
+// isIdle reports whether the log has lost every deleted replica, and no operation is running.
+func (w *logWriter) isIdle() bool {
+	return !w.isWriting && !w.needsCheckpoint && w.checkpoint == nil && !w.checkpointTimer.IsRunning()
+}
 
 func (w *logWriter) isStalled() bool {
 	return w.hasFailed || w.isWriting && w.reactor.GetNow()-w.startedAt > stallTimeout
@@ -83,7 +86,13 @@ func (w *logWriter) enqueueWrite(replica *Replica, write protocol.ReplicaWrite, 
 	if w.checkpoint != nil {
 		w.checkpoint.recordWrite(replica, write)
 	}
-	w.queued, w.callbacks = append(w.queued, write), append(w.callbacks, done)
+	w.queued.Writes, w.callbacks = append(w.queued.Writes, write), append(w.callbacks, done)
+}
+
+// enqueueMonitorRecord queues a record that the monitorStore already has.
+func (w *logWriter) enqueueMonitorRecord(record protocol.MonitorRecord, done func()) {
+	w.queued.MonitorRecords, w.callbacks = append(w.queued.MonitorRecords, record), append(w.callbacks, done)
+	w.reactor.Defer(w.startWrite)
 }
 
 // postponeCheckpoint accounts for the first snapshot of a replica, which a checkpoint would only write again.
@@ -101,7 +110,7 @@ func (w *logWriter) scheduleCheckpoint(isUrgent bool) {
 
 // advanceCheckpoint encodes a part of a checkpoint that is due, and reports whether it is complete.
 func (w *logWriter) advanceCheckpoint() bool {
-	if w.checkpoint == nil && !w.isWriting && (w.needsCheckpoint || len(w.queued) > 0 && w.size > w.checkpointSize) {
+	if w.checkpoint == nil && !w.isWriting && (w.needsCheckpoint || len(w.callbacks) > 0 && w.size > w.checkpointSize) {
 		w.checkpoint = w.beginCheckpoint()
 	}
 	if w.checkpoint == nil || w.partTimer.IsRunning() {
@@ -117,7 +126,7 @@ func (w *logWriter) advanceCheckpoint() bool {
 // startWrite starts the next operation, unless one is running or nothing is queued.
 func (w *logWriter) startWrite() {
 	hasCheckpoint := w.advanceCheckpoint()
-	if w.isWriting || !hasCheckpoint && (len(w.queued) == 0 || w.needsRewrite) {
+	if w.isWriting || !hasCheckpoint && (len(w.callbacks) == 0 || w.needsRewrite) {
 		return
 	}
 	var operation func(done func(error))
@@ -130,12 +139,12 @@ func (w *logWriter) startWrite() {
 		w.checkpointSize = w.size + int(interval)
 		operation = func(done func(error)) { w.log.Rewrite(records, done) }
 	} else {
-		record := encodeRecord(w.queued...)
+		record := protocol.Encode(&w.queued)
 		w.size += max(len(record), minAppendSize)
 		operation = func(done func(error)) { w.log.Append(record, done) }
 	}
 	callbacks := w.callbacks
-	w.queued, w.callbacks = nil, nil
+	w.queued, w.callbacks = protocol.WitnessRecord{}, nil
 	w.isWriting, w.startedAt = true, w.reactor.GetNow()
 	w.runOperation(operation, callbacks)
 }

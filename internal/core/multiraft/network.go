@@ -157,6 +157,12 @@ func (r *Replica) stepMessage(peer protocol.PeerID, message *raftpb.Message) {
 			r.disqualifyReplica("the leader has an acknowledgement beyond the local log")
 			return
 		}
+		if entries := message.GetEntries(); len(entries) > 0 {
+			r.checkCommittedEntries(logTail{Term: entries[0].GetTerm(), Index: entries[0].GetIndex()})
+		}
+		if r.isDisqualified {
+			return
+		}
 		r.election.recordLeaderMessage(sender)
 	}
 	r.lastSender = protocol.Member{Peer: peer, Replica: sender}

@@ -15,14 +15,21 @@ const (
 	// pollTimeout allows for a handshake on a slow link. A silent voter prolongs each poll by this much.
 	// It grows with the slowdown, or the repeated polls of many replicas would keep a slow uplink too full for any to end in time.
 	pollTimeout = 3 * time.Second
+	// silentVoterTimeout is how long a restarted replica waits for every voter, whose answers are better evidence than those of the monitors.
+	silentVoterTimeout = 10 * time.Second
+	// MonitorCandidateCount is how many peers a leader tries as monitors. The larger side of a 60/40 split has two of them in 99% of the groups.
+	MonitorCandidateCount = 8
+	// polledCandidateCount of them are asked in every restart check. It exceeds protocol.MonitorCount, because the leader's directory may have differed.
+	polledCandidateCount = 5
 )
 
 // poller sends the PollReplica calls of one replica, and passes their answers to package restart. One round runs at a time.
 type poller struct {
-	replica *Replica
-	reactor *reactor.Reactor
-	timer   *reactor.Timer
-	round   *pollRound // Nil between two rounds.
+	replica   *Replica
+	reactor   *reactor.Reactor
+	timer     *reactor.Timer
+	round     *pollRound // Nil between two rounds.
+	createdAt reactor.Instant
 }
 
 // pollRound is one poll and its calls.
@@ -35,7 +42,7 @@ type pollRound struct {
 }
 
 func newPoller(replica *Replica) *poller {
-	p := &poller{replica: replica, reactor: replica.host.reactor}
+	p := &poller{replica: replica, reactor: replica.host.reactor, createdAt: replica.host.reactor.GetNow()}
 	p.timer = p.reactor.NewTimer(func() { replica.host.removalPolls.admitRound(p) })
 	return p
 }
@@ -63,11 +70,22 @@ func (p *poller) startRound() {
 	p.askMembers(round, gossiped)
 	// Only such a poll can admit the replica or lower its required log tail, so it must find any evidence of a rollback.
 	if r.getPhase() == restart.PhaseChecking || r.mayLackEntries() {
-		for _, monitor := range r.host.table.GetMonitors(r.group, polledMonitorCount, polledMonitorCount, p.reactor.IsSuspect) {
-			p.askPeer(round, monitor)
-		}
+		p.askMonitors(round)
 	}
 	p.evaluateRound(round)
+}
+
+// askMonitors also asks the candidates, because a restored ledger may have lost the entry that named them.
+// A replica that waits for a voter relies on that, and asks all of them.
+func (p *poller) askMonitors(round *pollRound) {
+	r, candidateCount := p.replica, polledCandidateCount
+	if len(r.check.ListAwaitedPeers()) > 0 {
+		candidateCount = MonitorCandidateCount
+	}
+	r.check.MergeMonitors(r.machine.GetMonitors())
+	for _, peer := range slices.Concat(r.check.ListMonitors(), r.host.table.GetMonitors(r.group, candidateCount, candidateCount, p.reactor.IsSuspect)) {
+		p.askPeer(round, peer)
+	}
 }
 
 // isAwaitingVoters reports whether the replica cannot resume without the answer of each voter.
@@ -123,7 +141,7 @@ func (p *poller) sendPoll(round *pollRound, peer protocol.PeerID) {
 	r := p.replica
 	round.asked = append(round.asked, peer)
 	round.pendingCount++
-	query := &protocol.PollReplica{Group: r.group}
+	query := &protocol.PollReplica{Group: r.group, FenceTerm: r.check.GetFenceTerm()}
 	if r.getPhase() == restart.PhaseChecking && len(r.check.ListAwaitedPeers()) > 0 {
 		query.WaitingBoot = r.boot
 	}
@@ -131,8 +149,11 @@ func (p *poller) sendPoll(round *pollRound, peer protocol.PeerID) {
 		round.pendingCount--
 		// An answer that arrives after its round is still evidence.
 		if err == nil && !r.isDeleted {
-			r.mergePolledWatermarks(peer, answer)
+			r.mergePolledWatermarks(peer, answer.Watermarks)
 			r.adoptCommit(peer, answer)
+			if member, isMember := r.getGroupConfig().FindPeer(peer); isMember && member.Replica == answer.Replica {
+				r.checkCommittedEntries(logTail{Term: answer.CommitTerm, Index: answer.CommitIndex})
+			}
 		}
 		if p.round != round || r.isDeleted {
 			return
@@ -140,7 +161,7 @@ func (p *poller) sendPoll(round *pollRound, peer protocol.PeerID) {
 		if err != nil {
 			p.scheduleRetry(round, peer)
 		} else if answer.Route.Group == r.group {
-			r.check.RecordAnswer(round.Poll, r.getGroupConfig().Position, answer)
+			r.check.RecordAnswer(round.Poll, r.getGroupConfig().Position, peer, answer)
 			if round.MergeGroupConfig(answer.Route) {
 				r.host.table.Routes.MergeGroupConfig(answer.Route)
 				p.askMembers(round, answer.Route)
@@ -155,7 +176,7 @@ func (p *poller) evaluateRound(round *pollRound) {
 	var decision restart.Decision
 	decision, r.check = restart.Decide(r.check, round.Poll, restart.Facts{
 		Replica: r.id, Phase: r.getPhase(), Route: r.getGroupConfig().Position, Tail: r.getTail(),
-		HasWritten: r.sequence > 0, HasPendingCalls: round.pendingCount > 0,
+		HasWritten: r.sequence > 0, HasPendingCalls: round.pendingCount > 0, HasAwaitedVoters: p.reactor.GetNow()-p.createdAt >= silentVoterTimeout,
 	})
 	if decision.Action == restart.ActionAwaitAnswers {
 		return
@@ -171,7 +192,7 @@ func (p *poller) evaluateRound(round *pollRound) {
 		r.isSuperseded = true
 		return
 	case restart.ActionDisqualify:
-		r.disqualifyReplica("another peer has seen the group run, but no voter has an entry")
+		r.disqualifyReplica("another peer has seen an entry commit that no voter has")
 	case restart.ActionResume:
 		r.resumeRaft(decision)
 	case restart.ActionPollAgain:
@@ -184,9 +205,7 @@ func (p *poller) evaluateRound(round *pollRound) {
 func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
 	replica := h.GetReplica(group)
 	if replica == nil {
-		return &protocol.ReplicaState{
-			Route: h.table.Routes.GetGroupConfig(group), Watermarks: slices.Clone(h.monitored[group]), MemberWatermarks: slices.Clone(h.monitoredByMembers[group]),
-		}
+		return &protocol.ReplicaState{Route: h.table.Routes.GetGroupConfig(group)}
 	}
 	tail := replica.getTail()
 	return &protocol.ReplicaState{
@@ -194,13 +213,17 @@ func (h *Host) GetReplicaState(group protocol.GroupID) *protocol.ReplicaState {
 		IsRetired: replica.isDisqualified || replica.isForked(), Leader: replica.GetLeaderPeer(), Watermarks: slices.Clone(replica.watermarks), Term: replica.term,
 		IsUntrusted: !replica.check.IsTrusted(), AwaitedPeers: replica.listAwaitedPeers(), IsStalled: h.writer.isStalled(),
 		HasFailedCheck: replica.hasFailedCheck, CommitIndex: replica.commit, CommitTerm: replica.getTerm(replica.commit),
-		AcceptsRollbackEvidence: replica.acceptsRollbackEvidence, Format: replica.machine.GetFormat(),
+		AcceptsRollbackEvidence: replica.acceptsRollbackEvidence, Format: replica.machine.GetFormat(), Monitors: replica.machine.GetMonitors(),
 	}
 }
 
 func (h *Host) handlePoll(request reactor.Request, query *protocol.PollReplica) {
-	state, replica := h.GetReplicaState(query.Group), h.GetReplica(query.Group)
-	state.SupportedFormat = h.table.Peers.GetSupportedFormat(h.reactor.Self)
+	replica := h.GetReplica(query.Group)
+	if replica != nil && replica.getGroupConfig().HasPeer(request.Caller.ID) {
+		replica.enterFenceTerm(query.FenceTerm)
+	}
+	state := h.GetReplicaState(query.Group)
+	state.SupportedFormat, state.MonitorRecord = h.table.Peers.GetSupportedFormat(h.reactor.Self), h.monitorStore.records[query.Group]
 	if replica == nil {
 		if h.holder != nil {
 			state.KnownPosition = h.holder.GetKnownPosition(query.Group)

@@ -46,18 +46,20 @@ func encodeRecord(writes ...protocol.ReplicaWrite) []byte {
 
 // restoreStates replays the records of a witness log, and applies the committed entries.
 // A nil record stands for lost ones. Each replica then keeps the writes before the first that it lost.
-func restoreStates(records [][]byte, decoder statemachine.Decoder) ([]*replicaState, error) {
+// monitorRecords are in the order of the log, and follow the last gap.
+func restoreStates(records [][]byte, decoder statemachine.Decoder) (states []*replicaState, monitorRecords []protocol.MonitorRecord, err error) {
 	followsGap := false
 	byGroup := map[protocol.GroupID]*replicaState{}
 	for index, encoded := range records {
 		if encoded == nil {
-			followsGap = true
+			followsGap, monitorRecords = true, nil
 			continue
 		}
 		var record protocol.WitnessRecord
 		if err := protocol.Decode(encoded, &record); err != nil {
-			return nil, fmt.Errorf("witness log record %d: %w", index, err)
+			return nil, nil, fmt.Errorf("witness log record %d: %w", index, err)
 		}
+		monitorRecords = append(monitorRecords, record.MonitorRecords...)
 		for _, write := range record.Writes {
 			state := byGroup[write.Group]
 			isNewReplica := state == nil || state.id != write.Replica
@@ -69,15 +71,14 @@ func restoreStates(records [][]byte, decoder statemachine.Decoder) ([]*replicaSt
 				byGroup[write.Group] = state
 			}
 			if err := state.restoreWrite(write, decoder); err != nil {
-				return nil, fmt.Errorf("witness log record %d, group %d: %w", index, write.Group, err)
+				return nil, nil, fmt.Errorf("witness log record %d, group %d: %w", index, write.Group, err)
 			}
 		}
 	}
-	var states []*replicaState
 	for _, group := range slices.Sorted(maps.Keys(byGroup)) {
 		states = append(states, byGroup[group])
 	}
-	return states, nil
+	return states, monitorRecords, nil
 }
 
 func (s *replicaState) restoreWrite(write protocol.ReplicaWrite, decoder statemachine.Decoder) error {

@@ -24,7 +24,7 @@ func TestEachReplicaKeepsTheWritesBeforeItsFirstLostOne(t *testing.T) {
 		}
 	}
 	records[0], records[2*3+1] = nil, nil // The snapshot of group 0, and entry 3 of group 1.
-	states, err := restoreStates(records, ledger.Decoder{})
+	states, _, err := restoreStates(records, ledger.Decoder{})
 	testassert.RequireNoError(t, err)
 	lastIndexes := map[protocol.GroupID]uint64{}
 	for _, state := range states {

@@ -146,7 +146,7 @@ func (r *Replica) tickReplica() {
 			if r.getGroupConfig().CountVoters() > 1 {
 				r.lastLeaderTime = now
 			}
-			r.leadership.tickLeadership()
+			r.leadership.observer.HandleTick()
 		}
 	}
 	// Without a leader the replica may have been removed, and only a poll can tell.

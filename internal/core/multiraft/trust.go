@@ -3,6 +3,8 @@ package multiraft
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"custody/internal/core/multiraft/restart"
 	"custody/internal/protocol"
 )
@@ -111,6 +113,31 @@ func (r *Replica) resumeRaft(decision restart.Decision) {
 func (r *Replica) suppressVote(term uint64) {
 	if term > r.term || term == r.term && r.vote == 0 {
 		r.term, r.vote = term, r.id
+	}
+}
+
+// enterFenceTerm makes a replica without a leader refuse the entries and vote requests of all lower terms.
+// It waits for unprocessed Raft output, which may have an entry that the replica's answer to the poll would omit.
+func (r *Replica) enterFenceTerm(term uint64) {
+	if term <= r.term || r.leader != 0 || r.isDirty || r.isDisqualified {
+		return
+	}
+	r.suppressVote(term)
+	r.saveWatermark()
+	// The group is about to resume without a voter, so it may follow a restore even if this replica is trusted.
+	r.beginRollbackEvidencePeriod(true)
+	if r.node != nil {
+		assertNoError(r.node.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term}))
+		r.host.markDirty(r)
+	}
+}
+
+// checkCommittedEntries disqualifies a replica whose group has resumed without some of its committed entries, as a later term
+// at one of their indexes proves. Its state could otherwise win a quorum read. Its watermarks expose the restored voters.
+func (r *Replica) checkCommittedEntries(reported logTail) {
+	if reported.Index <= r.commit && reported.Term > r.getTerm(r.commit) && !r.isDisqualified {
+		r.sendWatermarks(r.getWatermarks())
+		r.disqualifyReplica("the other voters have lost entries that this replica has committed")
 	}
 }
 

@@ -6,16 +6,11 @@ import (
 
 	"custody/internal/core/multiraft/restart"
 	"custody/internal/core/reactor"
-	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
 const (
 	maxWatermarkCount = 16
-	// A leader reports to reportedMonitorCount peers outside the group. A restarted replica
-	// asks more of them, in case its directory differs from the leader's.
-	reportedMonitorCount = 3
-	polledMonitorCount   = 5
 	// rolledBackSequence records proof of a rollback. No replica catches up with it.
 	rolledBackSequence = math.MaxUint64
 )
@@ -86,51 +81,27 @@ func (r *Replica) mergeWatermarks(marks []protocol.Watermark) {
 	r.watermarks.mergeMarks(marks)
 }
 
-// mergePolledWatermarks limits what a monitor can cause, because it accepts any peer's report.
-// A replica takes only the evidence about itself, and a trusted one only that which a member has reported.
-func (r *Replica) mergePolledWatermarks(peer protocol.PeerID, answer *protocol.ReplicaState) {
-	marks := answer.Watermarks
-	if !r.acceptsPeer(peer) {
-		if r.check.IsTrusted() {
-			marks = answer.MemberWatermarks
-		}
-		marks = slices.DeleteFunc(slices.Clone(marks), func(mark protocol.Watermark) bool { return mark.Replica != r.id })
+// mergePolledWatermarks limits what a peer outside the route can cause: only an untrusted replica takes its evidence, and only that about itself.
+func (r *Replica) mergePolledWatermarks(peer protocol.PeerID, marks []protocol.Watermark) {
+	switch {
+	case r.acceptsPeer(peer):
+		r.mergeWatermarks(marks)
+	case !r.check.IsTrusted():
+		r.mergeWatermarks(slices.DeleteFunc(slices.Clone(marks), func(mark protocol.Watermark) bool { return mark.Replica != r.id }))
 	}
-	r.mergeWatermarks(marks)
+}
+
+// sendWatermarks gives the other members evidence of a rollback.
+func (r *Replica) sendWatermarks(marks []protocol.Watermark) {
+	for _, member := range r.getGroupConfig().Members {
+		if member.Replica != r.id {
+			r.host.reactor.Notify(member.Peer, &protocol.RecordWatermarks{Group: r.group, Watermarks: marks})
+		}
+	}
 }
 
 func (h *Host) handleRecordWatermarks(request reactor.Request, message *protocol.RecordWatermarks) {
-	switch replica := h.replicas[message.Group]; {
-	case replica != nil && replica.acceptsPeer(request.Caller.ID):
+	if replica := h.replicas[message.Group]; replica != nil && replica.acceptsPeer(request.Caller.ID) {
 		replica.mergeWatermarks(message.Watermarks)
-	case replica == nil && h.isValidGroup(message.Group):
-		// A monitor accepts any peer: its route may be stale, and refused evidence could hide a rollback.
-		known := h.monitored[message.Group]
-		known.mergeMarks(message.Watermarks)
-		h.monitored[message.Group] = known
-		if h.table.Routes.GetGroupConfig(message.Group).HasPeer(request.Caller.ID) {
-			reported := h.monitoredByMembers[message.Group]
-			reported.mergeMarks(message.Watermarks)
-			h.monitoredByMembers[message.Group] = reported
-		}
-	}
-}
-
-// reportWatermarks copies the watermarks to the group's monitors while some voter is not receiving them.
-// Without that, a rollback could go unnoticed whenever the few witnesses that saw a write are unreachable.
-func (l *Leader) reportWatermarks() {
-	isDegraded := slices.ContainsFunc(l.GetGroupConfig().Members, func(member protocol.Member) bool {
-		return !member.IsLearner && l.GetIdleDuration(member) > 2*timing.TickInterval
-	})
-	if !isDegraded {
-		return
-	}
-	marks, monitors := l.replica.getWatermarks(), l.replica.host.table.GetMonitors(l.replica.group, reportedMonitorCount, reportedMonitorCount, l.reactor.IsSuspect)
-	if slices.Equal(marks, l.reportedWatermarks) && slices.Equal(monitors, l.reportedMonitors) {
-		return
-	}
-	l.reportedWatermarks, l.reportedMonitors = marks, monitors
-	for _, monitor := range monitors {
-		l.reactor.Notify(monitor, &protocol.RecordWatermarks{Group: l.replica.group, Watermarks: marks})
 	}
 }

@@ -257,6 +257,9 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 
 func (s *store) handleOutcome(receiver protocol.PeerID, outcome *protocol.Outcome) {
 	s.upload = nil
+	if slices.Contains(outcome.Codes, protocol.CodeOK) {
+		s.retrier.retryCount = 0 // The rest of a split batch must not pay for the refusals that led to the split.
+	}
 	for index, w := range s.writes {
 		if outcome.Codes[index] == protocol.CodeOK {
 			s.client.SuggestHolder(w.item.Object, receiver)

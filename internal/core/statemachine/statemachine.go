@@ -19,6 +19,8 @@ type StateMachine interface {
 	GetGroupConfig() protocol.GroupConfig
 	// GetFormat returns the version that a release needs to read the state and apply its entries.
 	GetFormat() protocol.FormatVersion
+	// GetMonitors returns the peers outside the group that save its committed position.
+	GetMonitors() protocol.MonitorSet
 	// GetLastOutcome returns the position of the last entry whose commit a replica must still know after a restart, or zero.
 	GetLastOutcome() protocol.Position
 

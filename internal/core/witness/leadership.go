@@ -50,6 +50,7 @@ type leadership struct {
 	raiser     *formatRaiser
 	planner    *parityPlanner
 	detector   *absenceDetector
+	monitors   *monitorUpdater
 }
 
 func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserver {
@@ -68,6 +69,7 @@ func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserv
 		raiser:        &formatRaiser{leaderContext: shared},
 		planner:       newParityPlanner(shared, newDeriver(shared, s.searchHistory)),
 		detector:      newAbsenceDetector(shared),
+		monitors:      newMonitorUpdater(shared),
 	}
 	s.leaderships[shared.group] = l
 	if s.leadershipObserver != nil {
@@ -82,6 +84,7 @@ func (l *leadership) HandleTick() {
 	l.repairer.repairGroup()
 	l.repairer.seekFasterLeader()
 	l.raiser.raiseFormat()
+	l.monitors.updateMonitors()
 	l.supervisor.superviseHolders()
 	l.notifier.notifyHolders()
 	l.detector.handleTick()
@@ -103,6 +106,7 @@ func (l *leadership) HandleApplied(isConfigurationChange bool) {
 func (l *leadership) HandleStepDown(err *protocol.Error) {
 	l.unregister()
 	l.checker.failChecks(err)
+	l.monitors.failReplies(err)
 	l.events.stopRecording()
 }
 
@@ -115,6 +119,7 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 		reply(protocol.NewError(protocol.CodeNoMajority, "group %d has %d voters, expected at least %d", l.group, voterCount, protocol.MinVoterCount))
 		return
 	}
+	reply = l.monitors.delayReply(body, reply)
 	switch request := body.(type) {
 	case protocol.Command:
 		l.executeCommand(caller, request, timeout, reply)

@@ -11,8 +11,6 @@ import (
 
 	"custody/client"
 	"custody/internal/bench/testbed"
-	"custody/internal/network/session"
-	"custody/internal/protocol"
 	"custody/test/history"
 	"custody/test/testassert"
 	"custody/test/testcluster"
@@ -113,7 +111,6 @@ func TestWitnessWithLostDiskDoesNotVote(t *testing.T) {
 
 		lagging.Kill()
 		c.WaitUntil("a put is acknowledged", func(ctx context.Context) error { return recorder.Put(ctx, c.Client, name, "new") })
-		waitForWatermark(c, forgetful, witnesses)
 		current.Kill()
 		loseDisk()
 		c.StartPeer(lagging)
@@ -129,29 +126,6 @@ func TestWitnessWithLostDiskDoesNotVote(t *testing.T) {
 		c.WaitForSingleCopies(1)
 		stopReads()
 		testassert.RequireNoError(t, recorder.Check())
-	})
-}
-
-// waitForWatermark waits until a peer outside the group knows how far the log of witness has come.
-func waitForWatermark(c *testcluster.Cluster, witness *testcluster.Peer, witnesses []*testcluster.Peer) {
-	pollReplica := func(ctx context.Context, peer *testcluster.Peer) (*protocol.ReplicaState, error) {
-		return session.Call[*protocol.ReplicaState](ctx, c.Admin.GetSession(), peer.ID, &protocol.PollReplica{Group: 0})
-	}
-	c.WaitUntil("a peer outside the group has the witness's watermark", func(ctx context.Context) error {
-		own, err := pollReplica(ctx, witness)
-		if err != nil {
-			return err
-		}
-		index := slices.IndexFunc(own.Watermarks, func(watermark protocol.Watermark) bool { return watermark.Replica == own.Replica })
-		for _, peer := range c.GetPeers() {
-			if index < 0 || slices.Contains(witnesses, peer) {
-				continue
-			}
-			if state, err := pollReplica(ctx, peer); err == nil && slices.Contains(state.Watermarks, own.Watermarks[index]) {
-				return nil
-			}
-		}
-		return fmt.Errorf("replica %d has watermarks %v", own.Replica, own.Watermarks)
 	})
 }
 

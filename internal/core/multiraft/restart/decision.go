@@ -30,6 +30,8 @@ type Facts struct {
 	HasWritten bool // Its disk has more than the first snapshot.
 	// HasPendingCalls means that some call of the poll has neither an answer nor an error yet.
 	HasPendingCalls bool
+	// HasAwaitedVoters means that the voters have had enough time to answer since the restart.
+	HasAwaitedVoters bool
 }
 
 // Action is what a replica does after an answer to its poll.
@@ -41,7 +43,7 @@ const (
 	ActionKeepPhase           // A running or disqualified replica stays so.
 	ActionPollAgain           // The replica may not resume yet.
 	ActionResume
-	ActionDisqualify // Every voter was recreated from its first snapshot after the group had run.
+	ActionDisqualify // Every voter lacks an entry that another peer has seen commit.
 	ActionDelete     // The group has removed the replica, and no longer needs its vote.
 	ActionSupersede  // A later generation runs without the replica. Its ledger stays for a merge.
 )
@@ -71,6 +73,8 @@ func Decide(check Check, poll *Poll, facts Facts) (Decision, Check) {
 	action := ActionPollAgain
 	switch {
 	case facts.Phase == PhaseDisqualified:
+	case lacksSavedCommit(poll, getFresher(poll.savedCommit, check.savedCommit), facts) && !current.hasLeader:
+		action, check = decideLostCommit(check, poll, current, facts)
 	case !check.isTrusted:
 		action, check = decideUntrusted(check, poll, current, facts)
 	case current.hasMajority:
@@ -103,6 +107,31 @@ func decideRemoval(newest protocol.GroupConfig, current tally, facts Facts) (act
 	return ActionDelete, hasMajority || hasHalf && voterCount > protocol.MinVoterCount
 }
 
+// lacksSavedCommit reports whether no answering replica has the committed position that a monitor has saved.
+func lacksSavedCommit(poll *Poll, saved LogTail, facts Facts) bool {
+	for _, answer := range poll.answers {
+		if !getReportedTail(answer).IsBehind(saved) {
+			return false
+		}
+	}
+	return facts.Tail.IsBehind(saved)
+}
+
+// decideLostCommit waits for a silent voter, which may have the entry. Without one, every disk that had the entry was restored.
+// The entry may have committed during this poll, so only the answers to a later one prove that.
+func decideLostCommit(check Check, poll *Poll, current tally, facts Facts) (Action, Check) {
+	if lacksSavedCommit(poll, check.savedCommit, facts) {
+		if !check.isTrusted && len(current.silentPeers) == 0 {
+			return ActionDisqualify, check
+		}
+		// A trusted majority that lacks the entry includes a copy that stayed on the former machine of a moved peer.
+		trusted := selectAnswers(poll.answers, func(answer *protocol.ReplicaState) bool { return !answer.IsUntrusted })
+		check.isTrusted = check.isTrusted && !tallyAnswers(poll.newest, trusted, facts.Replica).hasMajority
+	}
+	check.savedCommit, check.awaitedPeers = getFresher(check.savedCommit, poll.savedCommit), current.silentPeers
+	return ActionPollAgain, check
+}
+
 // decideUntrusted returns ActionResume if the answers bound the entries that the replica may have lost.
 // A voter that has fallen silent counts with its last answer, because it may have the only other copy of an entry.
 func decideUntrusted(check Check, poll *Poll, current tally, facts Facts) (Action, Check) {
@@ -110,10 +139,15 @@ func decideUntrusted(check Check, poll *Poll, current tally, facts Facts) (Actio
 	retained := tallyAnswers(poll.newest, check.lastAnswers, facts.Replica)
 	check.awaitedPeers = slices.Concat(retained.silentPeers, listUnavailableSources(poll.newest, check.lastAnswers, current, facts.Tail))
 	isEveryLogEmpty := !facts.HasWritten && retained.freshest.Index <= BootstrapIndex && poll.newest.Position == facts.Route
-	required := retained.freshest
+	required, isBounded := LogTail{}, false
+	// A leader admits the replica by a barrier, which needs no monitor.
+	if len(check.awaitedPeers) > 0 && !current.hasLeader {
+		required, isBounded, check = boundBesideSilentVoters(check, poll, facts)
+	}
 	switch {
 	case poll.barrier != LogTail{}:
 		required = poll.barrier
+	case isBounded:
 	case len(retained.silentPeers) > 0:
 		return ActionPollAgain, check
 	case isEveryLogEmpty && check.hasGroupRun && len(current.silentPeers) == 0:
@@ -122,6 +156,8 @@ func decideUntrusted(check Check, poll *Poll, current tally, facts Facts) (Actio
 		// The group may have begun during this poll, so only the answers to a later one prove a loss.
 		check.hasGroupRun = true
 		return ActionPollAgain, check
+	default:
+		required = retained.freshest
 	}
 	// Each bound is valid, so a running replica keeps the lowest. An uncommitted entry that was replaced would otherwise block it for good.
 	if facts.Phase == PhaseChecking || required.IsBehind(check.requiredLogTail) {
@@ -161,10 +197,8 @@ func tallyAnswers(route protocol.GroupConfig, answers answerSet, self protocol.R
 			if answer.Route.Position >= route.Position {
 				sum.appliedCount++
 			}
-			// A voter that has not applied its own promotion cannot campaign, so waiting for a log as fresh as its own could block every election.
-			ownView, _ := answer.Route.FindReplica(member.Replica)
-			if tail := getReportedTail(answer); sum.freshest.IsBehind(tail) && !ownView.IsLearner {
-				sum.freshest = tail
+			if !isUnawareOfPromotion(answer) {
+				sum.freshest = getFresher(sum.freshest, getReportedTail(answer))
 			}
 			sum.hasLeader = sum.hasLeader || answer.Leader != 0
 			sum.acceptsRollbackEvidence = sum.acceptsRollbackEvidence || answer.AcceptsRollbackEvidence
@@ -172,6 +206,13 @@ func tallyAnswers(route protocol.GroupConfig, answers answerSet, self protocol.R
 	}
 	sum.hasMajority = route.CountVoters()-len(sum.silentPeers) > route.CountVoters()/2
 	return sum
+}
+
+// isUnawareOfPromotion reports whether a voter has not applied its own promotion.
+// Such a voter cannot campaign, so waiting for a log as fresh as its own could block every election.
+func isUnawareOfPromotion(answer *protocol.ReplicaState) bool {
+	ownView, _ := answer.Route.FindReplica(answer.Replica)
+	return ownView.IsLearner
 }
 
 func getReportedTail(answer *protocol.ReplicaState) LogTail {

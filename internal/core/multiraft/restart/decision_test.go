@@ -34,7 +34,7 @@ func newAnswers(route protocol.GroupConfig, tail LogTail, voters ...protocol.Rep
 func runPoll(t *testing.T, check Check, facts Facts, answers []protocol.ReplicaState) (Decision, Check) {
 	poll := NewPoll(ownRoute)
 	for index := range answers {
-		check.RecordAnswer(poll, facts.Route, &answers[index])
+		check.RecordAnswer(poll, facts.Route, protocol.PeerID(index), &answers[index])
 		poll.MergeGroupConfig(answers[index].Route)
 	}
 	answerCount := len(check.lastAnswers)
