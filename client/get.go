@@ -87,6 +87,9 @@ func (r *Reader) readPlaintext(buffer []byte) (int, error) {
 	}
 }
 
+// HasDecoded reports whether the Reader has so far had to decode any bytes from parity, instead of getting them from the holder.
+func (r *Reader) HasDecoded() bool { return r.source.hasDecoded }
+
 // WriteTo implements io.WriterTo, so that io.Copy allocates no buffer.
 func (r *Reader) WriteTo(destination io.Writer) (int64, error) { return copyPooled(destination, r) }
 

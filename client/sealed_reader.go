@@ -34,6 +34,8 @@ type sealedReader struct {
 	body     io.ReadCloser   // Nil between requests.
 	exchange *exchangeHandle // Of body, unless that is decoded.
 	openErr  error           // Of the latest request.
+
+	hasDecoded bool
 }
 
 // readStep is an exchange to run or, if runExchange is nil, the result of a request.
@@ -109,6 +111,7 @@ func (r *sealedReader) openBody() (err error) {
 	if step.decoding != nil {
 		r.closeBody()
 		r.body, step.err = r.client.openDecodedBody(step.decoding)
+		r.hasDecoded = true
 	} else if step.err == nil && r.body != nil && step.header.Location.IsStriped && step.header.Length > prefetchSize {
 		r.body = r.client.watchBody(r.body, r.exchange, step.header.Location.Holder, r.isDecodable)
 	}

@@ -53,7 +53,7 @@ type Config struct {
 	AbsentPeerCount int
 
 	Scenario   ScenarioName // Empty for none.
-	ChurnRate  float64      // Percent of the peers that vanish per hour, in ScenarioChurn.
+	ChurnRate  float64      // Percent of the peers that vanish per hour, in ScenarioChurn and ScenarioPermanentChurn.
 	UplinkRate int64        // Bytes per second, in ScenarioEvacuation.
 
 	// StatePath is the file that carries the record of acknowledged writes between invocations.

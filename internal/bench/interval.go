@@ -34,6 +34,8 @@ type Flows struct {
 	NetworkByteCount   uint64             `json:"network_byte_count,omitzero"` // Sent by peers.
 	ReadByteCount      uint64             `json:"read_byte_count,omitzero"`    // The part of it in the bodies of reads.
 	DiskByteCount      uint64             `json:"disk_byte_count,omitzero"`    // Written by peers.
+	DerivedByteCount   uint64             `json:"derived_byte_count,omitzero"` // Read by encoders.
+	RebuiltCount       uint64             `json:"rebuilt_count,omitzero"`
 	HoldDuration       protocol.Histogram `json:"tenure,omitzero"`
 	Overlap            protocol.Histogram `json:"overlap,omitzero"`
 	Reads              Operations         `json:"reads,omitzero"` // Those that began in the Interval.
@@ -61,10 +63,16 @@ const (
 	SeriesPlainGetFirstByte SeriesName = "plain_get_first_byte"
 	SeriesNewHolder         SeriesName = "new_holder_read"
 	SeriesOneOffGet         SeriesName = "one_off_get"
+	SeriesDirectRead        SeriesName = "direct_read"  // The answered reads that the holder served.
+	SeriesDecodedRead       SeriesName = "decoded_read" // The other answered reads.
+	// SeriesProtection runs from the acknowledgement of a write until its version is protected. Nothing hurries the leader.
+	SeriesProtection        SeriesName = "time_to_protection"
+	SeriesAwaitedProtection SeriesName = "put_wait_protected"
 )
 
 var allSeries = []SeriesName{
 	SeriesFirstByte, SeriesNotEvacuatedRead, SeriesReadAfterHeal, SeriesHotRead, SeriesPlainGet, SeriesPlainGetFirstByte, SeriesNewHolder, SeriesOneOffGet,
+	SeriesDirectRead, SeriesDecodedRead, SeriesProtection, SeriesAwaitedProtection,
 }
 
 func (f *Flows) addSeries(name SeriesName, operations *Operations) {
@@ -92,6 +100,8 @@ func (f *Flows) addTotals(other *Flows) {
 	f.NetworkByteCount += other.NetworkByteCount
 	f.ReadByteCount += other.ReadByteCount
 	f.DiskByteCount += other.DiskByteCount
+	f.DerivedByteCount += other.DerivedByteCount
+	f.RebuiltCount += other.RebuiltCount
 	f.HoldDuration.Add(other.HoldDuration)
 	f.Overlap.Add(other.Overlap)
 	f.Reads.addTotals(&other.Reads)
@@ -113,6 +123,11 @@ type Levels struct {
 	PendingTransferCount  int64         `json:"pending_transfer_count,omitzero"`
 	GroupsWithoutMajority int64         `json:"groups_without_majority,omitzero"`
 	OldestHoldDuration    time.Duration `json:"oldest_tenure_ns,omitzero"`
+	// DocumentByteCount and ParityByteCount are sealed bytes. No other count of objects includes parity.
+	DocumentByteCount   int64 `json:"document_byte_count,omitzero"`
+	ParityByteCount     int64 `json:"parity_byte_count,omitzero"`
+	UnprotectedCount    int64 `json:"unprotected_count,omitzero"`
+	DegradedStripeCount int64 `json:"degraded_stripe_count,omitzero"`
 	// ReachablePeerCount is the number of peers that the fields after UnreachablePeerCount describe.
 	ReachablePeerCount   int64 `json:"reachable_peer_count,omitzero"`
 	UnreachablePeerCount int64 `json:"unreachable_peer_count,omitzero"`
@@ -140,6 +155,10 @@ func (l *Levels) addTotals(other *Levels) {
 	l.GroupsWithoutMajority += other.GroupsWithoutMajority
 	l.OldestHoldDuration = max(l.OldestHoldDuration, other.OldestHoldDuration)
 	l.OldestRunningHoldDuration = max(l.OldestRunningHoldDuration, other.OldestRunningHoldDuration)
+	l.DocumentByteCount += other.DocumentByteCount
+	l.ParityByteCount += other.ParityByteCount
+	l.UnprotectedCount += other.UnprotectedCount
+	l.DegradedStripeCount += other.DegradedStripeCount
 	l.ReachablePeerCount += other.ReachablePeerCount
 	l.UnreachablePeerCount += other.UnreachablePeerCount
 	l.ActivePeerCount += other.ActivePeerCount

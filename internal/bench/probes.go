@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"custody/client"
+	"custody/internal/base/concurrency"
 )
 
 const (
@@ -18,6 +19,10 @@ const (
 	probeRate = 0.5
 	// maxProbeSize fits in TCP's initial window, so that the first byte and the last arrive together.
 	maxProbeSize = 8 << 10
+	// A probe of a version's protection asks protectionPollCount times in an epoch, at most
+	// maxProtectionProbeCount run at once, and so they add few requests to those of the workload.
+	protectionPollCount     = 40
+	maxProtectionProbeCount = 64
 )
 
 // drawSmallIndex returns the smallest of many objects, or the first of them with at most maxProbeSize bytes.
@@ -64,6 +69,30 @@ func (t *traffic) probeOneOffGet(ctx context.Context) {
 		return output, err
 	})
 	t.recordResult(operationResult{verdict: verdict, err: err, latency: latency}, t.series[SeriesOneOffGet])
+}
+
+// probeProtection times the protection of the version that a write has just stored, unless another write replaces it first.
+// A version that is still unprotected when ctx ends has VerdictOutcomeUnknown.
+func (t *traffic) probeProtection(ctx context.Context, index int) {
+	select {
+	case t.protectionProbes <- struct{}{}:
+		defer func() { <-t.protectionProbes }()
+	default:
+		return
+	}
+	startedAt, counter := time.Now(), t.series[SeriesProtection]
+	writeNumber, _ := t.oracle.getFloor(index)
+	for concurrency.SleepFor(ctx, t.admin.GetSettings().GetEpoch()/protectionPollCount) == nil {
+		record, err := t.client.StatRecord(ctx, t.Dataset.GetName(index))
+		if latestNumber, _ := t.oracle.getFloor(index); latestNumber != writeNumber {
+			return
+		}
+		if err == nil && record.IsProtected {
+			counter.recordOperation(VerdictAnswered, time.Since(startedAt))
+			return
+		}
+	}
+	counter.recordOperation(VerdictOutcomeUnknown, 0)
 }
 
 // commandOutput is the standard output of a running command.

@@ -61,7 +61,25 @@ func NewReport(result *Result) *Report {
 			report.Ranges = append(report.Ranges, *summary)
 		}
 	}
+	report.Figures = slices.Concat(report.Figures, compareParityCost(report.Ranges))
 	return report
+}
+
+// compareParityCost returns no figure unless ranges has both stages of ScenarioParityCost.
+func compareParityCost(ranges []Summary) []Figure {
+	stages := map[string]Summary{}
+	for _, summary := range ranges {
+		stages[summary.Name] = summary
+	}
+	with, without := stages[stageWithParity], stages[stageWithoutParity]
+	if with.Parity == nil || without.Seconds == 0 {
+		return nil
+	}
+	return []Figure{
+		{"network_bytes_over_no_parity", computeRatio(with.NetworkByteRate, without.NetworkByteRate)},
+		{"stored_bytes_over_no_parity", with.Parity.StoredOverDocuments},
+		{"cpu_over_no_parity", computeRatio(with.PeerCorePercent, without.PeerCorePercent)},
+	}
 }
 
 // summarizeMatching returns nil if no Interval matches.
@@ -108,6 +126,7 @@ func findViolations(result *Result) []string {
 	}
 	addViolation(audit.MissingCount, "missing copies in the audit")
 	addViolation(audit.DuplicateCount, "duplicate copies in the audit")
+	addViolation(audit.WrongStripeCount, "stripes that decode to wrong bytes in the audit")
 	addViolation(audit.OverdueCount, "overdue objects in the audit")
 	addViolation(audit.IncompleteGroupCount, "groups that the audit could not check")
 	if !result.ExpectsFaults {

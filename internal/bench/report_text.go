@@ -75,6 +75,14 @@ func (t textReport) printSummary(s *Summary) {
 	if s.OutboundOnlyPercent > 0 {
 		t.printRow("  outbound-only peers", "hold %.1f%% of the bytes", s.OutboundOnlyPercent)
 	}
+	if parity := s.Parity; parity != nil {
+		t.printRow("  parity", "%.3f x the documents' bytes stored and %d documents unprotected at the end, at most %d degraded stripes",
+			parity.StoredOverDocuments, parity.UnprotectedCount, parity.MaxDegradedStripeCount)
+		t.printRow("  encoders", "%.3f bytes read per payload byte, %d documents rebuilt", parity.DerivedPerPayload, parity.RebuiltCount)
+		if parity.DecodedOverDirectP50 > 0 {
+			t.printRow("  decoded over direct read", "p50 %.2f x", parity.DecodedOverDirectP50)
+		}
+	}
 	t.printOperations("reads", &s.Reads)
 	t.printOperations("writes", &s.Writes)
 	for _, name := range allSeries {

@@ -45,6 +45,7 @@ type AuditResult struct {
 	CheckedCount         int64 `json:"checked_count"`
 	MissingCount         int64 `json:"missing_count"` // Includes corrupt and lost copies.
 	DuplicateCount       int64 `json:"duplicate_count"`
+	WrongStripeCount     int64 `json:"wrong_stripe_count"`
 	OverdueCount         int64 `json:"overdue_count"`
 	StrandedCount        int64 `json:"stranded_count"`
 	UnreachablePeerCount int64 `json:"unreachable_peer_count"`
@@ -151,6 +152,7 @@ func (a *AuditResult) addTotals(other *AuditResult) {
 	a.CheckedCount += other.CheckedCount
 	a.MissingCount += other.MissingCount
 	a.DuplicateCount += other.DuplicateCount
+	a.WrongStripeCount += other.WrongStripeCount
 	a.OverdueCount += other.OverdueCount
 	a.StrandedCount += other.StrandedCount
 	a.UnreachablePeerCount += other.UnreachablePeerCount

@@ -76,7 +76,15 @@ func (s *sampler) addGroupStatus(interval *Interval, group protocol.GroupID, sta
 		interval.Flows.HandoffCount += status.HandoffCount - previous.HandoffCount
 		interval.Flows.HandoffByteCount += status.HandoffByteCount - previous.HandoffByteCount
 	}
-	levels := Levels{ObjectCount: status.ObjectCount, OverdueCount: status.OverdueCount, PendingTransferCount: status.PendingTransferCount}
+	parity := &status.Parity
+	if previous != nil {
+		interval.Flows.DerivedByteCount += max(parity.DerivedByteCount, previous.Parity.DerivedByteCount) - previous.Parity.DerivedByteCount
+		interval.Flows.RebuiltCount += max(parity.RebuiltCount, previous.Parity.RebuiltCount) - previous.Parity.RebuiltCount
+	}
+	levels := Levels{
+		ObjectCount: status.ObjectCount, OverdueCount: status.OverdueCount, PendingTransferCount: status.PendingTransferCount,
+		DocumentByteCount: status.ByteCount, ParityByteCount: parity.ByteCount, UnprotectedCount: parity.UnprotectedCount, DegradedStripeCount: parity.DegradedStripeCount,
+	}
 	if status.ObjectCount > 0 {
 		levels.OldestHoldDuration = status.Time.Sub(status.OldestHeldSince)
 	}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"custody/internal/base/concurrency"
@@ -27,6 +28,13 @@ const (
 	ScenarioLeaderKill  ScenarioName = "leader-kill"
 	ScenarioSplit       ScenarioName = "split"
 	ScenarioStaleHolder ScenarioName = "stale-holder"
+
+	ScenarioPermanentChurn ScenarioName = "permanent-churn"
+	ScenarioRaid           ScenarioName = "raid"
+	ScenarioDailyCycle     ScenarioName = "daily-cycle"
+	ScenarioNight          ScenarioName = "night"
+	ScenarioParityCost     ScenarioName = "parity-cost"
+	ScenarioLonePuts       ScenarioName = "lone-puts"
 )
 
 // recoveryTimeout bounds a wait for something that should take seconds.
@@ -37,6 +45,9 @@ type scenarioDefinition struct {
 	cutsLinks     bool
 	limitsLinks   bool
 	expectsFaults bool
+	destroysPeers bool
+	// readsUniformly is for a share of answered reads, which the holders of a few popular documents would otherwise decide.
+	readsUniformly bool
 }
 
 var scenarios = map[ScenarioName]scenarioDefinition{
@@ -46,6 +57,13 @@ var scenarios = map[ScenarioName]scenarioDefinition{
 	ScenarioLeaderKill:  {run: (*scenario).runLeaderKill, expectsFaults: true},
 	ScenarioSplit:       {run: (*scenario).runSplit, cutsLinks: true, expectsFaults: true},
 	ScenarioStaleHolder: {run: (*scenario).runStaleHolder, cutsLinks: true, expectsFaults: true},
+
+	ScenarioPermanentChurn: {run: (*scenario).runPermanentChurn, expectsFaults: true, destroysPeers: true, readsUniformly: true},
+	ScenarioRaid:           {run: (*scenario).runRaid, expectsFaults: true, destroysPeers: true, readsUniformly: true},
+	ScenarioDailyCycle:     {run: (*scenario).runDailyCycle, expectsFaults: true, readsUniformly: true},
+	ScenarioNight:          {run: (*scenario).runNight, expectsFaults: true, readsUniformly: true},
+	ScenarioParityCost:     {run: (*scenario).runParityCost},
+	ScenarioLonePuts:       {run: (*scenario).runLonePuts},
 }
 
 // ListScenarios returns the names in sorted order.
@@ -56,8 +74,14 @@ func (n ScenarioName) GetDefaultDuration(epoch time.Duration) time.Duration {
 	switch n {
 	case ScenarioSplit:
 		return epoch + protocol.GracePeriod + 10*time.Second // Long enough for an object to become overdue.
-	case ScenarioChurn:
+	case ScenarioChurn, ScenarioPermanentChurn:
 		return 4 * time.Minute
+	case ScenarioDailyCycle:
+		return 10 * time.Minute // Witness repair takes 30 s at any epoch, so a much shorter day would cost groups their majority.
+	case ScenarioNight:
+		return max(6*epoch, 4*time.Minute)
+	case ScenarioParityCost:
+		return 6 * epoch // Every parity object moves once.
 	default:
 		return 30 * time.Second
 	}
@@ -66,15 +90,20 @@ func (n ScenarioName) GetDefaultDuration(epoch time.Duration) time.Duration {
 // scenario is the state of one run of a scenario.
 type scenario struct {
 	*traffic
-	random *rand.Rand
+	random     *rand.Rand
+	sleptPeers sync.Map // Its keys are PeerIDs.
 }
 
 // runScenario records the figures of the scenario, or its failure, in the result.
 func runScenario(ctx context.Context, workload *traffic) {
 	s := &scenario{traffic: workload, random: rand.New(rand.NewPCG(workload.Dataset.Seed, 0))}
-	err := scenarios[s.Scenario].run(s, ctx)
+	definition, startedAt := scenarios[s.Scenario], time.Now()
+	err := definition.run(s, ctx)
 	if err == nil {
 		err = s.waitUntilNoneOverdue(ctx)
+	}
+	if !definition.destroysPeers {
+		err = errors.Join(err, s.checkNoneRebuilt(ctx, startedAt))
 	}
 	if err != nil {
 		s.updateResult(func(result *Result) {

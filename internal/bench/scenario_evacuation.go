@@ -31,8 +31,10 @@ func (s *scenario) runStorm(ctx context.Context) error {
 			return err
 		}
 		for _, held := range copies {
-			isEvacuated[held.Label.Object] = true
-			byteCounts[rank] += held.Label.Size
+			if !held.Label.Object.IsParity() {
+				isEvacuated[held.Label.Object] = true
+				byteCounts[rank] += held.Label.Size
+			}
 		}
 	}
 	s.evacuatedObjects.Store(&isEvacuated)

@@ -70,9 +70,18 @@ func (s *scenario) failLeader(ctx context.Context, inject func(*testbed.Peer) er
 	return outages, errors.Join(err, leader.Restart(ctx))
 }
 
-// runChurn replaces peers by new ones at ChurnRate, and measures the time until all voters of their groups
-// are reachable. The peers that vanished return at the end, so that the audit can account for their objects.
+// runChurn lets the peers that vanished return at the end, so that the audit can account for their objects.
 func (s *scenario) runChurn(ctx context.Context) error {
+	if err := s.measureChurn(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	return s.local.Start(ctx)
+}
+
+// measureChurn replaces peers by new ones at ChurnRate, and measures the time until all voters of their groups are reachable.
+func (s *scenario) measureChurn(ctx context.Context) error {
 	period := time.Duration(float64(time.Hour) * 100 / s.ChurnRate / float64(len(s.local.GetPeers())))
 	var mutex sync.Mutex
 	var repairs []time.Duration
@@ -103,9 +112,7 @@ func (s *scenario) runChurn(ctx context.Context) error {
 	if len(transfers) > 0 {
 		s.addFigure("churn_oldest_pending_transfer_seconds", time.Since(transfers[0].PreparedAt).Seconds())
 	}
-	startContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	return s.local.Start(startContext)
+	return nil
 }
 
 // replacePeer returns the repair time of each group of which peer was a witness.

@@ -30,6 +30,9 @@ type Summary struct {
 	TwoCopyWindowP99    float64 `json:"two_copy_window_p99_milliseconds"`
 	FullestOverMean     float64 `json:"fullest_peer_over_mean"`
 	OutboundOnlyPercent float64 `json:"outbound_only_percent_of_bytes"` // The mean of the samples.
+	NetworkByteRate     float64 `json:"network_bytes_per_second"`       // Without the bodies of reads.
+
+	Parity *ParitySummary `json:"parity,omitempty"`
 
 	Reads  OperationSummary                `json:"reads"`
 	Writes OperationSummary                `json:"writes"`
@@ -55,6 +58,17 @@ type Summary struct {
 	MaxUnreachablePeerCount  int64   `json:"max_unreachable_peer_count"`
 	MaxEvacuatingPeerCount   int64   `json:"max_evacuating_peer_count"`
 	EvacuatingSeconds        float64 `json:"evacuating_seconds"` // Of Intervals that ended with an evacuating peer not yet empty.
+}
+
+// ParitySummary holds the figures of a Summary that had parity objects.
+type ParitySummary struct {
+	// StoredOverDocuments and UnprotectedCount describe the last Interval.
+	StoredOverDocuments    float64 `json:"stored_bytes_over_document_bytes"`
+	UnprotectedCount       int64   `json:"unprotected_count"`
+	MaxDegradedStripeCount int64   `json:"max_degraded_stripe_count"`
+	DerivedPerPayload      float64 `json:"derived_bytes_per_payload_byte"`
+	RebuiltCount           uint64  `json:"rebuilt_count"`
+	DecodedOverDirectP50   float64 `json:"decoded_read_p50_over_direct"`
 }
 
 // OperationSummary holds the figures of reads or writes.
@@ -88,6 +102,9 @@ func summarizeIntervals(name string, intervals []Interval, result *Result) Summa
 	for name, operations := range flows.Series {
 		summary.Series[name] = summarizeOperations(operations, summary.Seconds)
 	}
+	if levelSum.ParityByteCount > 0 {
+		summary.Parity = summarizeParity(intervals, &flows, summary.Series)
+	}
 	if result.Links != nil {
 		summary.Links = result.Links.summarizeFlows(&flows, &summary)
 	}
@@ -105,6 +122,19 @@ func summarizeIntervals(name string, intervals []Interval, result *Result) Summa
 	summary.PeerConnectionCount = computeRatio(levelSum.ConnectionCount, levelSum.ReachablePeerCount)
 	summary.MaxConnectionCount = levelSum.MaxConnectionCount
 	summary.MaxHolderConnectionCount = levelSum.MaxHolderConnectionCount
+	return summary
+}
+
+func summarizeParity(intervals []Interval, flows *Flows, series map[SeriesName]OperationSummary) *ParitySummary {
+	last := &intervals[len(intervals)-1].Levels
+	summary := &ParitySummary{
+		StoredOverDocuments: computeRatio(last.DocumentByteCount+last.ParityByteCount, last.DocumentByteCount), UnprotectedCount: last.UnprotectedCount,
+		DerivedPerPayload: computeRatio(flows.DerivedByteCount, flows.HandoffByteCount), RebuiltCount: flows.RebuiltCount,
+		DecodedOverDirectP50: computeRatio(series[SeriesDecodedRead].P50, series[SeriesDirectRead].P50),
+	}
+	for index := range intervals {
+		summary.MaxDegradedStripeCount = max(summary.MaxDegradedStripeCount, intervals[index].Levels.DegradedStripeCount)
+	}
 	return summary
 }
 
@@ -128,7 +158,8 @@ func (s *Summary) recordFlows(flows *Flows) {
 	s.HandoffByteRate = s.HandoffRate * computeRatio(flows.HandoffByteCount, flows.HandoffCount)
 	s.CPUPerHandoff = computeRatio(flows.CPUTime.Microseconds(), counted)
 	s.CPUPerRawHandoff = computeRatio(flows.CPUTime.Microseconds(), flows.HandoffCount)
-	s.NetworkPerPayload = computeRatio(float64(flows.NetworkByteCount)-float64(flows.ReadByteCount), flows.HandoffByteCount)
+	networkByteCount := float64(flows.NetworkByteCount) - float64(flows.ReadByteCount)
+	s.NetworkPerPayload, s.NetworkByteRate = computeRatio(networkByteCount, flows.HandoffByteCount), computeRatio(networkByteCount, s.Seconds)
 	s.DiskPerPayload = computeRatio(flows.DiskByteCount, flows.HandoffByteCount)
 	s.FailedHandoffCount = flows.FailedHandoffCount
 	s.TwoCopyWindowP99 = getMilliseconds(&flows.Overlap, 0.99)

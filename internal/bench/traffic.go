@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"custody/client"
 	"custody/internal/base/concurrency"
 	"custody/internal/protocol"
 )
@@ -36,6 +37,10 @@ type traffic struct {
 	links            *linkMeter   // Nil without the home network.
 	hot              *hotDocument // Nil without HotReadRate.
 
+	// Each write holds writeGate for reading, and is omitted while a scenario holds it for writing.
+	writeGate        sync.RWMutex
+	protectionProbes chan struct{} // A semaphore.
+
 	zipfMutex sync.Mutex
 	zipf      *rand.Zipf
 }
@@ -43,6 +48,7 @@ type traffic struct {
 func newTraffic(b *benchmark) *traffic {
 	random := rand.New(rand.NewPCG(b.Dataset.Seed, uint64(b.Shard.Index)))
 	t := &traffic{benchmark: b, zipf: rand.NewZipf(random, zipfExponent, 1, uint64(b.objectCount-1)), series: map[SeriesName]*operationCounter{}}
+	t.protectionProbes = make(chan struct{}, maxProtectionProbeCount)
 	t.reads.counters = map[int64]*operationCounter{}
 	for _, name := range allSeries {
 		t.series[name] = new(operationCounter)
@@ -61,9 +67,7 @@ func (t *traffic) generateOperations(ctx, schedule context.Context) {
 	generators.Go(func() {
 		t.runOpenLoop(schedule, t.ReadRate, func(scheduledAt time.Time) { t.measureRead(ctx, scheduledAt) }, t.listReadCounters)
 	})
-	startGenerator(t.WriteRate, func(scheduledAt time.Time) {
-		t.measureOperation(scheduledAt, func() (Verdict, error) { return t.overwriteObject(ctx) }, &t.writes)
-	}, &t.writes)
+	startGenerator(t.WriteRate, func(scheduledAt time.Time) { t.measureWrite(ctx, schedule, scheduledAt) }, &t.writes)
 	startGenerator(t.HotReadRate*float64(t.Shard.Count), func(scheduledAt time.Time) { t.readHotDocument(ctx, scheduledAt) }, t.series[SeriesHotRead])
 	if t.links != nil && t.ReadRate > 0 {
 		startGenerator(probeRate, func(time.Time) { t.probeNewHolder(ctx) })
@@ -107,6 +111,9 @@ func (t *traffic) listReadCounters(scheduledAt time.Time) []*operationCounter {
 // measureRead runs one read of the workload, and on the home network its reference too.
 func (t *traffic) measureRead(ctx context.Context, scheduledAt time.Time) {
 	index, counters := t.drawIndex(), t.listReadCounters(scheduledAt)
+	if scenarios[t.Scenario].readsUniformly {
+		index = t.drawUniformIndex()
+	}
 	if t.links != nil {
 		var reference sync.WaitGroup
 		defer reference.Wait()
@@ -118,22 +125,39 @@ func (t *traffic) measureRead(ctx context.Context, scheduledAt time.Time) {
 	if t.isHealed.Load() {
 		counters = append(counters, t.series[SeriesReadAfterHeal])
 	}
-	open := func(name string) (io.ReadCloser, error) {
-		reader, err := newOpener(ctx, t.client)(name)
+	var reader *client.Reader
+	open := func(name string) (_ io.ReadCloser, err error) {
+		reader, err = t.client.Get(ctx, name, client.GetOptions{})
 		if err == nil {
 			t.series[SeriesFirstByte].recordOperation(VerdictAnswered, time.Since(scheduledAt))
 		}
 		return reader, err
 	}
-	t.measureOperation(scheduledAt, func() (Verdict, error) { return t.readObjectWith(index, open) }, counters...)
+	result := runOperation(scheduledAt, func() (Verdict, error) { return t.readObjectWith(index, open) })
+	switch {
+	case result.verdict != VerdictAnswered || reader == nil:
+	case reader.HasDecoded():
+		counters = append(counters, t.series[SeriesDecodedRead])
+	default:
+		counters = append(counters, t.series[SeriesDirectRead])
+	}
+	t.recordResult(result, counters...)
 }
 
-// drawIndex avoids deleted objects, because "not found" is cheaper than a document.
-func (t *traffic) drawIndex() (index int) {
+func (t *traffic) drawIndex() int {
 	t.zipfMutex.Lock()
 	defer t.zipfMutex.Unlock()
+	return t.drawLiveIndex(func() int { return int(t.zipf.Uint64()) })
+}
+
+func (t *traffic) drawUniformIndex() int {
+	return t.drawLiveIndex(func() int { return rand.IntN(t.objectCount) })
+}
+
+// drawLiveIndex avoids deleted objects, because "not found" is cheaper than a document.
+func (t *traffic) drawLiveIndex(drawRank func() int) (index int) {
 	for range maxDrawCount {
-		index = t.Shard.getIndex(int(t.zipf.Uint64()))
+		index = t.Shard.getIndex(drawRank())
 		if _, isDeleted := t.oracle.getFloor(index); !isDeleted && (t.hot == nil || index != t.hot.index) {
 			break
 		}
@@ -141,12 +165,29 @@ func (t *traffic) drawIndex() (index int) {
 	return index
 }
 
-// overwriteObject draws from the distribution of the reads, so that a stale answer is likely to be seen.
-func (t *traffic) overwriteObject(ctx context.Context) (verdict Verdict, err error) {
-	for range maxDrawCount {
-		if verdict, err = t.writeObject(ctx, t.drawIndex(), false); !errors.Is(err, errWritePending) {
-			break
-		}
+// pauseWrites returns once no write is in progress.
+func (t *traffic) pauseWrites() { t.writeGate.Lock() }
+
+func (t *traffic) resumeWrites() { t.writeGate.Unlock() }
+
+// measureWrite runs one overwrite of the workload. It draws from the distribution of the reads, so that a stale answer is likely to be seen.
+func (t *traffic) measureWrite(ctx, schedule context.Context, scheduledAt time.Time) {
+	if !t.writeGate.TryRLock() {
+		return
 	}
-	return verdict, err
+	var index int
+	result := runOperation(scheduledAt, func() (verdict Verdict, err error) {
+		for range maxDrawCount {
+			index = t.drawIndex()
+			if verdict, err = t.writeObject(ctx, index, false); !errors.Is(err, errWritePending) {
+				break
+			}
+		}
+		return verdict, err
+	})
+	t.writeGate.RUnlock()
+	t.recordResult(result, &t.writes)
+	if result.verdict == VerdictAnswered && t.client.UsesParity() {
+		t.probeProtection(schedule, index)
+	}
 }

@@ -111,7 +111,7 @@ func (b *benchmark) auditArchive(ctx context.Context) error {
 	}
 	b.result.Audit = &AuditResult{
 		CheckedCount: report.CheckedCount, MissingCount: report.MissingCount + report.CorruptCount + report.LostCount,
-		DuplicateCount: report.DuplicateCount, OverdueCount: report.OverdueCount, StrandedCount: report.StrandedCount,
+		DuplicateCount: report.DuplicateCount, WrongStripeCount: report.WrongStripeCount, OverdueCount: report.OverdueCount, StrandedCount: report.StrandedCount,
 		UnreachablePeerCount: int64(max(0, report.UnreachablePeerCount-b.AbsentPeerCount)), IncompleteGroupCount: int64(report.IncompleteGroupCount),
 	}
 	for _, finding := range report.Findings {

@@ -30,12 +30,18 @@ On many machines, give each its --shard and the same --seed, --objects and --sta
 shards. Phases may run as separate commands that share a --state file. 'bench merge' combines the --out files.
 
 Scenarios inject faults into a local archive after the warm-up:
-  storm         alerts a sixth of the peers, and times their evacuation
-  evacuation    alerts one peer whose link is limited to --uplink
-  churn         replaces --churn percent of the peers an hour for --duration, and times witness repair
-  leader-kill   kills three leaders and freezes three, and times the outage of their groups
-  split         separates the peers 60/40 for --duration, and times the cleanup after the heal
-  stale-holder  overwrites the objects of a peer that is cut off for --duration, and times their wipe
+  storm            alerts a sixth of the peers, and times their evacuation
+  evacuation       alerts one peer whose link is limited to --uplink
+  churn            replaces --churn percent of the peers an hour for --duration, and times witness repair
+  permanent-churn  the same with peers that never return, and counts the lost documents
+  raid             destroys a sixth of the peers at once, and counts the lost documents
+  daily-cycle      freezes a fifth of the peers at a time, each once in --duration
+  night            freezes a third of the peers, one by one over --duration
+  leader-kill      kills three leaders and freezes three, and times the outage of their groups
+  split            separates the peers 60/40 for --duration, and times the cleanup after the heal
+  stale-holder     overwrites the objects of a peer that is cut off for --duration, and times their wipe
+  parity-cost      compares --duration with parity and as long without
+  lone-puts        stores one document at a time for --duration, and times the wait for its protection
 
 --links puts each peer behind its own emulated router, at packet level, on Linux. It changes the defaults to 24 peers
 that each hand off 8.9 Mbit/s of lognormal documents at a 60 s epoch, and serve 0.25 reads a second:
@@ -49,7 +55,7 @@ On Linux, --packet-filter cuts with nft instead, in a network namespace that thi
   ` + testbed.PacketFilterCommand
 
 // localBenchFlags apply only to an archive that bench starts.
-var localBenchFlags = append([]string{"peers", "absent", "groups", "witnesses", "epoch", "binary", "packet-filter", "dir", "scenario"}, homeNetworkFlags...)
+var localBenchFlags = append([]string{"peers", "absent", "groups", "witnesses", "epoch", "parity", "binary", "packet-filter", "dir", "scenario"}, homeNetworkFlags...)
 
 type benchOptions struct {
 	config   bench.Config
@@ -113,7 +119,7 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 
 	flags.StringVar((*string)(&config.Scenario), "scenario", "", "faults to inject; see above")
 	flags.BoolVar(&o.archive.UsesPacketFilter, "packet-filter", false, "cut links by dropping packets; see above")
-	flags.Float64Var(&config.ChurnRate, "churn", 50, "`percent` of the peers that vanish per hour in the churn scenario")
+	flags.Float64Var(&config.ChurnRate, "churn", 50, "`percent` of the peers that vanish per hour in the churn scenarios")
 	flags.Var(&o.uplink, "uplink", "link limit in the evacuation scenario")
 
 	flags.TextVar(&config.Shard, "shard", bench.WholeArchive, "this machine's share, as `index/count`")

@@ -308,10 +308,16 @@ func (a *Archive) AddPeer(id protocol.PeerID, dataDirectory string, host Host) (
 
 // SetRotation pauses or resumes rotation.
 func (a *Archive) SetRotation(ctx context.Context, rotation admin.Rotation) error {
+	return a.ChangeSettings(ctx, admin.Settings{Rotation: rotation})
+}
+
+// ChangeSettings changes the settings that are not zero in changes.
+func (a *Archive) ChangeSettings(ctx context.Context, changes admin.Settings) error {
 	if err := a.Admin.RefreshDirectory(ctx); err != nil {
 		return err
 	}
-	err := a.Admin.SetSettings(ctx, admin.Settings{Epoch: a.Admin.GetSettings().Epoch, Rotation: rotation})
+	changes.Epoch = cmp.Or(changes.Epoch, a.Admin.GetSettings().Epoch)
+	err := a.Admin.SetSettings(ctx, changes)
 	if errors.Is(err, admin.ErrUnchecked) {
 		return nil // No second administrator can replace the provisional order.
 	}

@@ -71,11 +71,11 @@ func ScanDisks(peers ...*Peer) (CopySet, error) {
 	})
 }
 
-// ListRecordedCopies returns the current copy of every object of the groups, as the witness majorities record it.
+// ListRecordedCopies returns the current copy of every document and parity object of the groups, as the witness majorities record it.
 func (a *Archive) ListRecordedCopies(ctx context.Context, groups []protocol.GroupID) (CopySet, error) {
 	return collectCopies(groups, func(group protocol.GroupID) (copies []Copy, err error) {
 		for page := (&protocol.RecordPage{HasMore: true}); page.HasMore; {
-			query := &protocol.ListRecords{Start: page.Next, OmitDetails: true}
+			query := &protocol.ListRecords{Start: page.Next, OmitDetails: true, IncludesParity: true}
 			if page, err = session.CallGroup[*protocol.RecordPage](ctx, a.Admin.GetSession(), group, query); err != nil {
 				return nil, err
 			}
