@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -89,6 +90,22 @@ func TestMergedShardsGiveTheFiguresOfTheWholeArchive(t *testing.T) {
 	}
 }
 
+func TestParityCostComparesItsTwoStages(t *testing.T) {
+	result := newTestResult(WholeArchive, time.Millisecond)
+	with, without := &result.Intervals[1], &result.Intervals[3]
+	with.Flows.NetworkByteCount, with.Flows.ReadByteCount, with.Flows.CPUTime = 1300, 100, 3*without.Flows.CPUTime
+	with.Levels.DocumentByteCount, with.Levels.ParityByteCount = 1000, 1500
+	without.Flows.NetworkByteCount, without.Flows.ReadByteCount = 1050, 50
+	result.Ranges = []Range{{Name: stageWithParity, Start: with.Start, End: with.getEnd()}, {Name: stageWithoutParity, Start: without.Start, End: without.getEnd()}}
+	expected := []Figure{{"network_bytes_over_no_parity", 1.2}, {"stored_bytes_over_no_parity", 2.5}, {"cpu_over_no_parity", 3}}
+	isClose := func(left, right Figure) bool {
+		return left.Name == right.Name && math.Abs(left.Value-right.Value) < 1e-9
+	}
+	if actual := NewReport(result).Figures; !slices.EqualFunc(actual, expected, isClose) {
+		t.Errorf("the figures are %v, expected %v", actual, expected)
+	}
+}
+
 func TestMergeRefusesIncompatibleResults(t *testing.T) {
 	for expected, change := range map[string]func(*Result){
 		"dataset is":         func(r *Result) { r.Dataset.Seed++ },
@@ -112,6 +129,7 @@ func TestEveryBrokenPromiseIsAViolation(t *testing.T) {
 		"lost in read-back":     func(r *Result) { r.ReadBack.addCount(VerdictLost, 1) },
 		"refused in read-back":  func(r *Result) { r.ReadBack.addCount(VerdictHolderUnreachable, 1) },
 		"overdue in run":        func(r *Result) { r.Intervals[2].Levels.OverdueCount = 1 },
+		"wrong stripe in audit": func(r *Result) { r.Audit = &AuditResult{WrongStripeCount: 1} },
 		"missing in audit":      func(r *Result) { r.Audit = &AuditResult{MissingCount: 1} },
 		"duplicate in audit":    func(r *Result) { r.Audit, r.ExpectsFaults = &AuditResult{DuplicateCount: 1}, true },
 	} {

@@ -138,6 +138,9 @@ func TestBenchScenariosReportTheirFigures(t *testing.T) {
 		bench.ScenarioLeaderKill:  "silent_leader_outage_max_seconds",
 		bench.ScenarioSplit:       "heal_seconds",
 		bench.ScenarioStaleHolder: "heal_seconds",
+		bench.ScenarioDailyCycle:  "day_reads_answered_percent",
+		bench.ScenarioParityCost:  "network_bytes_over_no_parity",
+		bench.ScenarioLonePuts:    "lone_puts_seconds",
 	} {
 		t.Run(string(scenario), func(t *testing.T) {
 			t.Parallel()
@@ -147,6 +150,30 @@ func TestBenchScenariosReportTheirFigures(t *testing.T) {
 			report := testcluster.ParseJSON[bench.Report](output)
 			if !hasPositiveFigure(report, expectedFigure) {
 				t.Errorf("the figures are %v, expected a positive %s", report.Figures, expectedFigure)
+			}
+		})
+	}
+}
+
+// The raid destroys three peers, and the churn one.
+func TestBenchCountsTheDocumentsOfDestroyedPeers(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		scenario         bench.ScenarioName
+		parity           string
+		expectedExitCode int
+	}{{bench.ScenarioRaid, "off", 1}, {bench.ScenarioRaid, "on", 0}, {bench.ScenarioPermanentChurn, "on", 0}} {
+		t.Run(fmt.Sprint(test.scenario, " with parity ", test.parity), func(t *testing.T) {
+			t.Parallel()
+			testcluster.ReservePeers(t, 28)
+			arguments := []string{"--scenario", string(test.scenario), "--parity", test.parity, "--peers", "23", "--groups", "1", "--epoch", "5s", "--duration", "8s"}
+			output := testcluster.NewCommand(t, slices.Concat(harness.SmallBenchArguments, arguments)...).WaitForOutput().ExpectExitCode(test.expectedExitCode)
+			report := testcluster.ParseJSON[bench.Report](output)
+			if isLost := hasPositiveFigure(report, "lost_document_percent"); isLost != (test.parity == "off") {
+				t.Errorf("the figures are %v, expected lost documents only without parity", report.Figures)
+			}
+			if test.scenario == bench.ScenarioRaid && test.parity == "on" && (report.Run.Parity.RebuiltCount == 0 || report.Run.Parity.DecodedOverDirectP50 == 0) {
+				t.Errorf("the figures of parity are %+v, expected decoded reads and rebuilt documents", report.Run.Parity)
 			}
 		})
 	}
