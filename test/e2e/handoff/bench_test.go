@@ -166,7 +166,7 @@ func TestBenchCountsTheDocumentsOfDestroyedPeers(t *testing.T) {
 		t.Run(fmt.Sprint(test.scenario, " with parity ", test.parity), func(t *testing.T) {
 			t.Parallel()
 			testcluster.ReservePeers(t, 28)
-			arguments := []string{"--scenario", string(test.scenario), "--parity", test.parity, "--peers", "23", "--groups", "1", "--epoch", "5s", "--duration", "8s"}
+			arguments := []string{"--scenario", string(test.scenario), "--parity", test.parity, "--peers", "23", "--groups", "4", "--epoch", "5s", "--duration", "8s"}
 			output := testcluster.NewCommand(t, slices.Concat(harness.SmallBenchArguments, arguments)...).WaitForOutput().ExpectExitCode(test.expectedExitCode)
 			report := testcluster.ParseJSON[bench.Report](output)
 			if isLost := hasPositiveFigure(report, "lost_document_percent"); isLost != (test.parity == "off") {
