@@ -15,6 +15,13 @@ import (
 
 var stopGroupCount = flag.Int("stop-groups", 64, "number of groups in TestThirdOfThePeersStopsWithoutLosingAMajority")
 
+// extendStopTimeouts replaces the few seconds that a local archive allows.
+func extendStopTimeouts(peers []*testcluster.Peer) {
+	for _, peer := range peers {
+		peer.Arguments = append(peer.Arguments, "--stop-timeout", testcluster.Timeout.String())
+	}
+}
+
 // stopPeers sends SIGTERM to all peers at once, and returns the time until the last has exited.
 func stopPeers(t *testing.T, peers []*testcluster.Peer) time.Duration {
 	startedAt := time.Now()
@@ -34,12 +41,7 @@ func TestThirdOfThePeersStopsWithoutLosingAMajority(t *testing.T) {
 	t.Parallel()
 	const voterCount = 5
 	cluster := testcluster.Start(t, testcluster.Options{
-		PeerCount: 60, GroupCount: *stopGroupCount, WitnessCount: voterCount, Epoch: 10 * time.Minute,
-		ConfigurePeers: func(peers []*testcluster.Peer) {
-			for _, peer := range peers {
-				peer.Arguments = append(peer.Arguments, "--stop-timeout", testcluster.Timeout.String())
-			}
-		},
+		PeerCount: 60, GroupCount: *stopGroupCount, WitnessCount: voterCount, Epoch: 10 * time.Minute, ConfigurePeers: extendStopTimeouts,
 	})
 	documents := harness.StoreGeneratedDocuments(cluster, 200)
 	stopped, staying := cluster.GetPeers()[:20], cluster.GetPeers()[20:]
