@@ -48,7 +48,7 @@ A backoff would have delayed `SAFE` after a split has healed. Eight polls at a t
 | **A credit that loses nine times each absence** | It grows only above 90% presence. A laptop that sleeps 3 hours never reaches a day. |
 
 Only the last was built. The record has one bit, because each change is gossiped to every peer. A short uptime counts as one share of seats, so the preference ends by itself:
-4 servers among 30 peers settled at 1.5 to 2 times the share. No voter within its share is moved for its uptime.
+4 servers among 30 peers settled at 1.5 to 2 times the share. At first only repairs applied the preference, and a server could stay at 1.45 times the share, because laptops return without a seat and then rank equal. Balancing now applies it too.
 
 ## Seven voters
 

@@ -28,9 +28,11 @@ func (r *repairer) balanceReplicas(voters voterSet) {
 		record, _ := r.table.Peers.GetPeer(voter.Peer)
 		return record.Domain != "" && 2*r.countDomainMembers(record.Domain, protocol.Member{}) >= len(voters)
 	})
-	if !r.moveFullestReplica(concentrated, sharedDomainPenalty/2) {
-		share := r.population.getReplicaShare(r.leader.GetGroupConfig())
-		r.moveFullestReplica(followers.filterVoters(func(voter voterFacts) bool { return r.table.Routes.GetReplicaCount(voter.Peer) > share }), minReplicaGain)
+	share := r.population.getReplicaShare(r.leader.GetGroupConfig())
+	overloaded := followers.filterVoters(func(voter voterFacts) bool { return r.table.Routes.GetReplicaCount(voter.Peer) > share })
+	intermittent := followers.filterVoters(func(voter voterFacts) bool { return !r.getCandidateFacts(voter.Peer, voter.Member).hasLongUptime })
+	if !r.moveFullestReplica(concentrated, sharedDomainPenalty/2, candidateLimits{}) && !r.moveFullestReplica(overloaded, minReplicaGain, candidateLimits{}) {
+		r.moveFullestReplica(intermittent, minReplicaGain, candidateLimits{needsLongUptime: true})
 	}
 }
 
@@ -46,8 +48,8 @@ func (r *repairer) moveSlowReplica(voters voterSet) bool {
 	return len(drawNonWitnesses(r.reactor, r.table, r.leader.GetGroupConfig(), minNonWitnessCount+1, isFast)) > minNonWitnessCount && r.startMove(slow.Member, candidateLimits{maxPenalty: slowUplinkPenalty - 1})
 }
 
-// moveFullestReplica reports whether it began to replace the follower with the highest load, by a peer whose penalty is lower by minGain.
-func (r *repairer) moveFullestReplica(followers voterSet, minGain int) bool {
+// moveFullestReplica reports whether it began to replace the follower with the highest load, by a peer within limits whose penalty is lower by minGain.
+func (r *repairer) moveFullestReplica(followers voterSet, minGain int, limits candidateLimits) bool {
 	if len(followers) == 0 {
 		return false
 	}
@@ -57,7 +59,8 @@ func (r *repairer) moveFullestReplica(followers voterSet, minGain int) bool {
 	facts := r.getCandidateFacts(fullest.Peer, fullest)
 	facts.hasSlowUplink = false // Only moveSlowReplica may trade a fast holder for a slow one.
 	penalty, _ := rankCandidate(facts, candidateLimits{})
-	return r.startMove(fullest, candidateLimits{replicaLimit: r.population.getReplicaLimit(r.leader.GetGroupConfig()), maxPenalty: penalty - minGain})
+	limits.replicaLimit, limits.maxPenalty = r.population.getReplicaLimit(r.leader.GetGroupConfig()), penalty-minGain
+	return r.startMove(fullest, limits)
 }
 
 // startMove reports whether it began a recruitment. It probes nobody unless the directory shows a candidate within limits.

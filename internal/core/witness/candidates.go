@@ -36,9 +36,10 @@ func (c candidateFacts) getLoad() int {
 
 // candidateLimits are the demands of one recruitment.
 type candidateLimits struct {
-	minFormat    protocol.FormatVersion
-	replicaLimit int // A candidate must have fewer replicas. Zero is no limit.
-	maxPenalty   int
+	minFormat       protocol.FormatVersion
+	replicaLimit    int // A candidate must have fewer replicas. Zero is no limit.
+	maxPenalty      int
+	needsLongUptime bool
 }
 
 // rankCandidate decides whether a peer may be recruited. Among those that may, the lowest penalty wins.
@@ -51,5 +52,6 @@ func rankCandidate(candidate candidateFacts, limits candidateLimits) (penalty in
 		penalty += stalledPenalty
 	}
 	hasRoom := limits.replicaLimit == 0 || candidate.replicaCount < limits.replicaLimit
-	return penalty, candidate.isDialable && candidate.supportedFormat >= limits.minFormat && hasRoom && penalty <= limits.maxPenalty
+	isFit := candidate.isDialable && candidate.supportedFormat >= limits.minFormat && (candidate.hasLongUptime || !limits.needsLongUptime)
+	return penalty, isFit && hasRoom && penalty <= limits.maxPenalty
 }

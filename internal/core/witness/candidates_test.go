@@ -44,6 +44,7 @@ func TestRankCandidateAppliesLimits(t *testing.T) {
 		"outbound-only":          {candidateFacts{}, candidateLimits{maxPenalty: math.MaxInt}, false},
 		"an older format":        {dialable, candidateLimits{minFormat: protocol.FormatVersioned, maxPenalty: 3}, false},
 		"too many replicas":      {dialable, candidateLimits{replicaLimit: 3, maxPenalty: 3}, false},
+		"a short uptime":         {dialable, candidateLimits{maxPenalty: 3, needsLongUptime: true}, false},
 		"no gain":                {dialable, candidateLimits{maxPenalty: 2}, false},
 		"slow, for a slow voter": {candidateFacts{isDialable: true, hasSlowUplink: true}, candidateLimits{maxPenalty: slowUplinkPenalty - 1}, false},
 	} {
