@@ -1,0 +1,170 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/protocol"
+)
+
+// spaceShape has 10 holders. With documents of spaceDocumentSize each has about 2 MB of documents, and as much parity.
+var spaceShape = shape{Parity: true, peerCount: 13, groupCount: 1, witnessCount: 3, objectCount: 320, clientCount: 1, epoch: time.Minute}
+
+const spaceDocumentSize = 64 << 10
+
+func (h *host) getUsedBytes() (byteCount int64) {
+	for _, stored := range h.disk.copies {
+		byteCount += stored.label.Size
+	}
+	return byteCount
+}
+
+func (c *cluster) listHolders() []*host {
+	return c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) })
+}
+
+// loadPausedArchive protects every document without rotation, and returns the holder with the most copies of the kind of which it has fewer.
+func (c *cluster) loadPausedArchive() *host {
+	c.setRotationPaused(true)
+	c.loadProtectedObjects(spaceDocumentSize)
+	c.RunFor(c.epoch)
+	countRarerKind := func(h *host) int { return min(countKind(protocol.KindDocument, h), countKind(protocol.KindParity, h)) }
+	return slices.MaxFunc(c.listHolders(), func(left, right *host) int { return countRarerKind(left) - countRarerKind(right) })
+}
+
+// limitStorage gives each peer the quota of which it uses usedShare.
+func (c *cluster) limitStorage(usedShare float64) {
+	for _, h := range c.hosts {
+		h.disk.quota = max(int64(float64(h.getUsedBytes())/usedShare), 1)
+	}
+}
+
+func TestDocumentsLeaveBeforeParity(t *testing.T) {
+	t.Parallel()
+	for name, evacuate := range map[string]func(*host){
+		"danger": func(h *host) { h.setState(protocol.PeerDanger) },
+		"stop":   func(h *host) { h.stopPeer(func() {}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScript(t, spaceShape, func(c *cluster) {
+				evacuating := c.loadPausedArchive()
+				var kinds []protocol.ObjectKind
+				c.observeHandoffs(func(sender *host, handoff *protocol.PrepareHandoff) {
+					if sender == evacuating {
+						kinds = append(kinds, handoff.Copies[0].Object.GetKind())
+					}
+				})
+				evacuate(evacuating)
+				c.waitForCondition(30*time.Second, "the disk is empty", func() bool { return len(evacuating.disk.copies) == 0 })
+				c.assertTrue(slices.IsSorted(kinds) && kinds[0] != kinds[len(kinds)-1], "the handoffs have the kinds %v, expected documents and then parity", kinds)
+			})
+		})
+	}
+}
+
+func TestPeerInDangerBecomesEmptyAlthoughNoPeerHasRoomForParity(t *testing.T) {
+	t.Parallel()
+	runScript(t, spaceShape, func(c *cluster) {
+		evacuating := c.loadPausedArchive()
+		c.limitStorage(0.86)
+		evacuating.setState(protocol.PeerDanger)
+		c.waitForCondition(time.Minute, "the disk is empty", func() bool { return len(evacuating.disk.copies) == 0 })
+		c.assertTrue(countKind(protocol.KindDocument, c.hosts...) == len(c.objects), "the disks have %d documents, expected %d", countKind(protocol.KindDocument, c.hosts...), len(c.objects))
+	})
+}
+
+func TestStoppingPeerKeepsParityThatNoPeerHasRoomFor(t *testing.T) {
+	t.Parallel()
+	runScript(t, spaceShape, func(c *cluster) {
+		stopping := c.loadPausedArchive()
+		c.limitStorage(0.86)
+		parityCount, isStopped := countKind(protocol.KindParity, stopping), false
+		stopping.stopPeer(func() { isStopped = true })
+		c.waitForCondition(2*stopTimeout, "the peer has stopped", func() bool { return isStopped })
+		c.assertTrue(countKind(protocol.KindDocument, stopping) == 0 && countKind(protocol.KindParity, stopping) == parityCount,
+			"the peer has %d documents and %d parity objects, expected 0 and %d", countKind(protocol.KindDocument, stopping), countKind(protocol.KindParity, stopping), parityCount)
+	})
+}
+
+func TestParityYieldsToRotationOnFullDisks(t *testing.T) {
+	t.Parallel()
+	runScript(t, spaceShape, func(c *cluster) {
+		c.loadPausedArchive()
+		c.limitStorage(1)
+		c.setRotationPaused(false)
+		resumedAt := c.GetNow()
+		c.waitForCondition(protocol.GracePeriod, "every document has moved", func() bool {
+			return !slices.ContainsFunc(c.objects, func(id protocol.ObjectID) bool { return c.oracle.objects[id].heldSince < resumedAt })
+		})
+		c.RunFor(3 * c.epoch)
+		parityCount := countKind(protocol.KindParity, c.hosts...)
+		c.assertTrue(parityCount >= len(c.objects)/2, "%d parity objects remain, expected at least %d: only a part has to yield", parityCount, len(c.objects)/2)
+	})
+}
+
+func TestParityYieldsToALargeDocument(t *testing.T) {
+	t.Parallel()
+	runScript(t, spaceShape, func(c *cluster) {
+		c.loadPausedArchive()
+		const size, freeSize = 800 << 10, 700 << 10
+		for _, h := range c.hosts {
+			h.disk.quota = h.getUsedBytes() + freeSize
+		}
+		c.waitForCondition(time.Minute, "the store succeeds", func() bool {
+			var operations []*operation
+			c.runOperations(1, func(cl *client, _ int, done func()) { operations = cl.storeObjects(c.objects[:1], size, false, done) })
+			return operations[0].result == resultOK
+		})
+	})
+}
+
+func TestNewParityStaysWithinTwoThirdsOfTheStorage(t *testing.T) {
+	t.Parallel()
+	runScript(t, spaceShape, func(c *cluster) {
+		const documentShare = 0.45
+		storage := float64(len(c.objects)) * spaceDocumentSize / documentShare
+		holders := c.listHolders()
+		for _, h := range c.hosts {
+			h.disk.quota = int64(storage) / int64(len(holders))
+		}
+		for batch := range slices.Chunk(c.objects, protocol.SlotCount) {
+			var operations []*operation
+			c.runOperations(1, func(cl *client, _ int, done func()) {
+				operations = cl.storeObjects(batch, spaceDocumentSize, false, done)
+			})
+			c.assertTrue(!slices.ContainsFunc(operations, func(op *operation) bool { return op.result != resultOK }), "a store has failed, although documents fill below %.2f of the storage", documentShare)
+			c.RunFor(5 * time.Second)
+		}
+		parityCount := countKind(protocol.KindParity, c.hosts...)
+		c.assertTrue(parityCount > 0, "the archive has no parity")
+		c.RunFor(10 * c.epoch)
+		var usedBytes int64
+		for _, h := range holders {
+			usedBytes += h.getUsedBytes()
+		}
+		c.assertTrue(float64(usedBytes) <= 0.85*storage && c.countProtectedObjects() < len(c.objects),
+			"%.2f of the storage is used and %d documents are protected, expected at most 0.85 and not all", float64(usedBytes)/storage, c.countProtectedObjects())
+	})
+}
+
+func TestParityOnWhichADocumentDependsIsNotReleased(t *testing.T) {
+	t.Parallel()
+	size := spaceShape
+	size.objectCount = 1
+	runScript(t, size, func(c *cluster) {
+		c.loadPausedArchive()
+		c.limitStorage(0.86)
+		spare := c.joinPeer()
+		spare.disk.quota = 5 * spaceDocumentSize // Above maxParityShare of it, only documents enter.
+		c.getHolder(c.objects[0]).destroyHost()
+		c.waitForCondition(5*c.epoch, "the holder is marked", func() bool { return len(c.oracle.groups[0].ledger.GetStripes().ListMissingHolders()) > 0 })
+		evacuating := slices.DeleteFunc(c.listHolders(), func(h *host) bool { return h == spare || !h.isRunning() })
+		for _, h := range evacuating {
+			h.setState(protocol.PeerDanger)
+		}
+		c.waitForCondition(time.Minute, "the disks are empty", func() bool { return countKind(protocol.KindParity, evacuating...) == 0 })
+		c.assertResult(c.readFirstObject(), resultOK)
+	})
+}

@@ -1,0 +1,257 @@
+package simulator
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+	"custody/test/testassert"
+)
+
+// classShape has 96 documents in one group, and enough peers that the classes do not all overlap.
+var classShape = shape{Parity: true, peerCount: 19, groupCount: 1, witnessCount: 3, objectCount: 96, clientCount: 1, epoch: 20 * time.Second}
+
+// observeHandoffs calls observe once for each PrepareHandoff that a holder sends.
+func (c *cluster) observeHandoffs(observe func(sender *host, handoff *protocol.PrepareHandoff)) {
+	isSeen := map[[2]any]bool{}
+	c.dropMessages(func(from, _ *host, message protocol.Message) bool {
+		if from != nil && isGroupRequest[*protocol.PrepareHandoff](nil, nil, message) {
+			handoff := message.(*protocol.GroupRequest).Body.Message.(*protocol.PrepareHandoff)
+			_, isHolder := from.disk.copies[getCopyKey(handoff.Copies[0])]
+			if key := [2]any{from, handoff.Attempt}; isHolder && !isSeen[key] {
+				isSeen[key] = true
+				observe(from, handoff)
+			}
+		}
+		return false
+	})
+}
+
+// countKind returns the number of copies of a kind on the disks of hosts.
+func countKind(kind protocol.ObjectKind, hosts ...*host) (count int) {
+	for _, h := range hosts {
+		for key := range h.disk.copies {
+			if key.object.GetKind() == kind {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func (c *cluster) countProtectedObjects() (count int) {
+	for _, id := range c.objects {
+		if record, err := c.oracle.groups[c.getGroup(id)].ledger.GetProtectedRecord(id); err == nil && record.IsProtected {
+			count++
+		}
+	}
+	return count
+}
+
+// loadProtectedObjects stores every object, and returns once each is in an established stripe.
+func (c *cluster) loadProtectedObjects(size int64) {
+	c.loadObjects(size)
+	c.waitForCondition(3*c.epoch, "every document is protected", func() bool { return c.countProtectedObjects() == len(c.objects) })
+}
+
+// listClassPeers returns the peers that the class of an object prefers. Every peer must be eligible.
+func (c *cluster) listClassPeers(id protocol.ObjectID) (peers []protocol.PeerID) {
+	ring := slices.DeleteFunc(slices.Sorted(maps.Keys(c.hostsByID)), c.oracle.groups[c.getGroup(id)].route.HasPeer)
+	start, end := int(id.GetSlot())*len(ring)/16, int(id.GetSlot()+1)*len(ring)/16
+	for index := start; index < max(end, start+5); index++ {
+		peers = append(peers, ring[index%len(ring)])
+	}
+	return peers
+}
+
+// spreadFigures describes how the full stripes share holders.
+type spreadFigures struct {
+	stripeCount, holderCount, maxSharedCount int
+}
+
+func (c *cluster) sampleSpread(figures *spreadFigures) {
+	isSeen := map[protocol.StripeID]bool{}
+	for _, id := range c.objects {
+		for _, layout := range c.oracle.groups[c.getGroup(id)].ledger.GetStripes().ListLayouts(id) {
+			if isSeen[layout.ID] || len(layout.Shards) != protocol.SlotCount {
+				continue
+			}
+			shardCounts := map[protocol.PeerID]int{}
+			for _, shard := range layout.Shards {
+				shardCounts[shard.Holder]++
+			}
+			isSeen[layout.ID], figures.stripeCount, figures.holderCount = true, figures.stripeCount+1, figures.holderCount+len(shardCounts)
+			figures.maxSharedCount = max(figures.maxSharedCount, slices.Max(slices.Collect(maps.Values(shardCounts))))
+		}
+	}
+}
+
+func TestClassesSpreadTheShardsOfAStripe(t *testing.T) {
+	t.Parallel()
+	const documentsPerPeer, documentsPerGroup, measuredEpochCount = 96, 384, 12
+	// Random placement would give a stripe 6.4, 10.0, 13.0 and 14.8 holders, and in the worst case about 8, 6, 4 and 3 shards on one.
+	for _, test := range []struct {
+		peerCount, maxSharedCount int
+		minHolderCount            float64
+	}{{12, 8, 6.3}, {20, 5, 10.3}, {40, 3, 13.3}, {100, 2, 15.9}} {
+		t.Run(fmt.Sprint(test.peerCount, " peers"), func(t *testing.T) {
+			t.Parallel()
+			if test.peerCount != 40 {
+				testassert.SkipIfShort(t)
+			}
+			size := shape{Parity: true, peerCount: test.peerCount, witnessCount: 5, clientCount: 3, epoch: time.Minute}
+			size.objectCount = documentsPerPeer * size.peerCount
+			size.groupCount = size.objectCount / documentsPerGroup
+			testassert.RequireNoError(t, runScenario(1, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
+				c.loadProtectedObjects(smallObjectSize)
+				c.RunFor(8 * c.epoch)
+				var handoffCounts, copyCounts [2]float64
+				var outsideCount, fullestShare float64
+				visited := map[protocol.ObjectID]map[protocol.PeerID]bool{}
+				c.observeHandoffs(func(_ *host, handoff *protocol.PrepareHandoff) {
+					first := handoff.Copies[0].Object
+					handoffCounts[first.GetKind()]++
+					if !slices.Contains(c.listClassPeers(first), handoff.Receiver) {
+						outsideCount++
+					}
+					for _, ref := range handoff.Copies {
+						c.assertTrue(ref.Object.GetKind() == first.GetKind() && ref.Object.GetSlot() == first.GetSlot(), "a handoff mixes %s and %s", first, ref.Object)
+						copyCounts[first.GetKind()]++
+						if visited[ref.Object] == nil {
+							visited[ref.Object] = map[protocol.PeerID]bool{}
+						}
+						visited[ref.Object][handoff.Receiver] = true
+					}
+				})
+				var spread spreadFigures
+				for range measuredEpochCount {
+					c.RunFor(c.epoch)
+					c.sampleSpread(&spread)
+					fullestShare = max(fullestShare, c.getFullestShare())
+				}
+				var visitedCount float64
+				for _, id := range c.objects {
+					visitedCount += float64(len(visited[id])) / float64(len(c.objects))
+					c.assertTrue(len(visited[id]) >= 3, "document %s has visited %d peers in %d epochs, expected at least 3", id, len(visited[id]), measuredEpochCount)
+				}
+				holderCount, outsideShare := float64(spread.holderCount)/float64(spread.stripeCount), outsideCount/(handoffCounts[0]+handoffCounts[1])
+				batchSize := copyCounts[protocol.KindDocument] / handoffCounts[protocol.KindDocument]
+				t.Logf("%.2f holders for a stripe, at most %d shards on one; %.2f%% of the handoffs outside their class; fullest peer %.2f times the mean; "+
+					"%.1f documents and %.1f parity objects in a batch; a document visits %.1f peers",
+					holderCount, spread.maxSharedCount, 100*outsideShare, fullestShare, batchSize, copyCounts[protocol.KindParity]/handoffCounts[protocol.KindParity], visitedCount)
+				c.assertTrue(holderCount >= test.minHolderCount && spread.maxSharedCount <= test.maxSharedCount,
+					"a stripe has %.2f holders and up to %d shards on one, expected at least %.1f and at most %d", holderCount, spread.maxSharedCount, test.minHolderCount, test.maxSharedCount)
+				c.assertTrue(outsideShare < 0.01, "%.3f of the handoffs leave their class, expected below 0.01", outsideShare)
+				c.assertTrue(fullestShare < 2, "the fullest peer has %.2f times the mean, expected below 2", fullestShare)
+				c.assertTrue(batchSize >= documentsPerPeer/12/2, "a batch has %.1f documents, expected at least half of the limit of %d", batchSize, documentsPerPeer/12)
+				c.assertTrue(visitedCount >= 4.5, "a document visits %.1f peers, expected at least 4.5", visitedCount)
+			}).Err)
+		})
+	}
+}
+
+func TestDocumentsLeaveAClassWithoutReceivers(t *testing.T) {
+	t.Parallel()
+	runScript(t, classShape, func(c *cluster) {
+		c.loadProtectedObjects(smallObjectSize)
+		for _, id := range c.listClassPeers(c.objects[0]) {
+			c.hostsByID[id].disk.quota = 1
+		}
+		c.RunFor(2 * c.epoch)
+		holder := c.getHolder(c.objects[0])
+		c.assertTrue(holder.disk.quota == 0, "the document is still on peer %s, whose class has no room", holder)
+	})
+}
+
+func TestStoresGoToTheirClass(t *testing.T) {
+	t.Parallel()
+	runScript(t, classShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadObjects(smallObjectSize)
+		for _, id := range c.objects {
+			holder := c.getHolder(id).record.ID
+			c.assertTrue(slices.Contains(c.listClassPeers(id), holder), "document %s was stored on peer %s, expected one of %v", id, holder, c.listClassPeers(id))
+		}
+	})
+}
+
+func TestMixedBatchesSplitOnceParityIsOn(t *testing.T) {
+	t.Parallel()
+	size := classShape
+	size.Parity, size.unusedGroupCount, size.groupCount = false, 63, 1
+	runScript(t, size, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		mixedCount := 0
+		c.observeHandoffs(func(_ *host, handoff *protocol.PrepareHandoff) {
+			if slices.ContainsFunc(handoff.Copies, func(ref protocol.CopyRef) bool { return ref.Object.GetSlot() != handoff.Copies[0].Object.GetSlot() }) {
+				mixedCount++
+			}
+		})
+		c.RunFor(2 * c.epoch)
+		c.assertTrue(mixedCount > 0, "no handoff mixes classes, although parity is off")
+		order := c.signOrder(protocol.Order{Kind: protocol.OrderSettings, KeptSettings: protocol.BaseSettings, AddedSettings: protocol.SettingParity})
+		for _, h := range c.hosts {
+			h.saveOrder(order)
+		}
+		c.RunFor(2 * time.Second)
+		mixedCount = 0
+		c.RunFor(c.epoch + 5*time.Second)
+		c.assertTrue(mixedCount == 0, "%d handoffs mix classes, expected none", mixedCount)
+		for _, id := range c.objects {
+			c.assertTrue(slices.Contains(c.listClassPeers(id), c.getHolder(id).record.ID), "document %s is outside its class after one epoch", id)
+		}
+	})
+}
+
+func TestParityRotatesOncePerParityEpochAndOnlyLeavesItsEncoderDuringAPause(t *testing.T) {
+	t.Parallel()
+	runScript(t, classShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadProtectedObjects(smallObjectSize)
+		c.RunFor(5 * time.Second)
+		var movedCounts [2]int
+		c.observeHandoffs(func(_ *host, handoff *protocol.PrepareHandoff) {
+			movedCounts[handoff.Copies[0].Object.GetKind()] += len(handoff.Copies)
+		})
+		c.RunFor(7 * c.epoch)
+		c.assertTrue(movedCounts == [2]int{}, "%v documents and parity objects have moved during the pause, expected none", movedCounts)
+		c.setRotationPaused(false)
+		c.RunFor(c.epoch)
+		movedCounts = [2]int{}
+		c.RunFor(18 * c.epoch)
+		moveCount := float64(movedCounts[protocol.KindParity]) / float64(countKind(protocol.KindParity, c.hosts...))
+		c.assertTrue(moveCount >= 2.9 && moveCount <= 3.5, "a parity object has moved %.2f times in 18 epochs, expected 3", moveCount)
+	})
+}
+
+func TestIdleParityCostsOneCheckForEachHeartbeat(t *testing.T) {
+	t.Parallel()
+	size := classShape
+	size.objectCount, size.epoch = 1, 10*time.Minute
+	runScript(t, size, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadProtectedObjects(smallObjectSize)
+		c.RunFor(time.Minute)
+		holders := c.listHosts(func(h *host) bool {
+			return countKind(protocol.KindParity, h) > 0 && countKind(protocol.KindDocument, h) == 0
+		})
+		checkTimes := map[*host][]time.Duration{}
+		c.dropMessages(func(from, _ *host, message protocol.Message) bool {
+			if times := checkTimes[from]; isGroupRequest[*protocol.CheckCopies](nil, nil, message) && (len(times) == 0 || c.GetNow()-times[len(times)-1] > 10*time.Second) {
+				checkTimes[from] = append(times, c.GetNow())
+			}
+			return false
+		})
+		c.RunFor(time.Hour)
+		c.assertTrue(len(holders) > 0, "no peer has only parity")
+		for _, h := range holders {
+			times := checkTimes[h]
+			c.assertTrue(len(times) == 3 || len(times) == 4, "peer %s has asked its group at %v, expected 3 or 4 times in an hour", h, times)
+			c.assertTrue(times[1]-times[0] <= 20*time.Minute, "peer %s has asked its group at %v, expected at most 20 minutes apart", h, times)
+		}
+	})
+}
