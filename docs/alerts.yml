@@ -42,8 +42,23 @@ groups:
         annotations:
           summary: "Over a third of the documents are on holders that do not answer. Run 'custody peers'."
 
+      # Repair needs no operator, so only a lasting lack of spare shards is reported.
+      - alert: CustodyFewLossesTolerated
+        expr: custody_archive_tolerated_holder_losses < 2
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value }} further holders can be lost without losing a document. Add peers or storage."
+
+      - alert: CustodyDocumentsUndecodable
+        expr: custody_archive_finding{code="documents_stranded", level="failed"}
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some documents have neither a holder that answers nor enough parity. 'custody ls --stranded' lists them."
+
       - alert: CustodyMaintenanceDue
-        expr: custody_archive_finding{code=~"groups_recovering|copies_kept|rotation_paused|epoch_too_short|storage_nearly_full|peers_expiring|profile_expiring"}
+        expr: custody_archive_finding{code=~"groups_recovering|copies_kept|rotation_paused|epoch_too_short|storage_nearly_full|parity_blocked|decoding_awaits_consent|peers_expiring|profile_expiring"}
         for: 1h
         labels: {severity: warning}
         annotations:

@@ -23,6 +23,7 @@ if that is less. A peer that is listed as absent is not waited for.
 
 The exit code is 1 if an object is lost with a revoked holder, missing, corrupt, duplicated or overdue, or if a stripe is wrong.
 Otherwise it is 4 if a peer or a group did not answer; objects on an unreachable holder count as stranded, not as missing.
+A document that parity can decode is neither lost nor stranded.
 The report lists every disk that was not checked. Peers that have left or are revoked are not audited.`,
 		Args: cobra.NoArgs,
 	}
@@ -46,6 +47,9 @@ func printAuditReport(app *application, report *admin.AuditReport) error {
 	if len(report.UnreachablePeers) > 0 {
 		app.printNotice("Unreachable peers, whose disks were not checked: %v", report.UnreachablePeers)
 	}
+	if len(report.UnsafePeers) > 0 {
+		app.printNotice("NOT SAFE: the disks of the peers %v may still have the copies of %d documents that were rebuilt elsewhere.", report.UnsafePeers, report.RebuiltCopyCount)
+	}
 	if len(report.IncompleteGroups) > 0 {
 		app.printNotice("Groups that have no majority or are recovering: %v", report.IncompleteGroups)
 	}
@@ -62,7 +66,7 @@ func convertAuditToError(report *admin.AuditReport) error {
 			report.LostCount, report.MissingCount, report.CorruptCount, report.DuplicateCount, report.OverdueCount, report.WrongStripeCount)
 	case !report.IsComplete() && report.HasCheckedEveryRecord():
 		return newExitError(exitRefused, errorIncomplete,
-			"every recorded document is on its holder's disk, but %d unreachable peers were not checked for spare copies: "+
+			"every recorded document is on its holder's disk or can be decoded, but %d unreachable peers were not checked for spare copies: "+
 				"repeat the audit when they are back, or revoke those that are gone for good", report.UnreachablePeerCount)
 	case !report.IsComplete():
 		return newExitError(exitRefused, errorIncomplete,

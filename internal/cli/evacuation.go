@@ -39,6 +39,8 @@ type diskReport struct {
 	IsEmpty           bool               `json:"empty"`
 	ObjectCount       int                `json:"object_count"`
 	ByteCount         int64              `json:"byte_count"`
+	ParityCount       int                `json:"parity_count"` // Neither ObjectCount nor ByteCount includes parity.
+	ParityByteCount   int64              `json:"parity_byte_count"`
 	ReplicaCount      int                `json:"seat_count"`
 	RemainingSeconds  float64            `json:"remaining_seconds,omitempty"`
 	Obstacle          volunteer.Obstacle `json:"obstacle,omitempty"`
@@ -54,7 +56,8 @@ type damagedObject struct {
 func newDiskReport(progress volunteer.Progress) diskReport {
 	report := diskReport{
 		State: progress.State.String(), IsRunning: progress.IsRunning, IsEmpty: progress.IsEmpty,
-		ObjectCount: progress.CopyCount, ByteCount: progress.ByteCount, ReplicaCount: progress.ReplicaCount,
+		ObjectCount: progress.GetDocumentCount(), ByteCount: progress.ByteCount - progress.ParityByteCount,
+		ParityCount: progress.ParityCount, ParityByteCount: progress.ParityByteCount, ReplicaCount: progress.ReplicaCount,
 		RemainingSeconds: math.Ceil(progress.RemainingTime.Seconds()), Obstacle: progress.Obstacle, DamagedLabelCount: progress.DamagedLabelCount,
 	}
 	for _, damaged := range progress.Damaged {
@@ -76,8 +79,9 @@ type evacuation struct {
 	unlabelledSince time.Time       // Zero unless the disk has unlabelled bytes and no copy.
 	listedLines     map[string]bool // What listDamage has printed.
 
-	lastMessage     string
-	lastMessageTime time.Time
+	hasReportedNoDocument bool
+	lastMessage           string
+	lastMessageTime       time.Time
 }
 
 // startEvacuation durably records state, unless the peer has left.
@@ -192,6 +196,10 @@ func (e *evacuation) isComplete(progress volunteer.Progress) bool {
 func (e *evacuation) printProgress(progress volunteer.Progress) {
 	if e.lastMessage == "" {
 		e.printMessage(keepRunningHints)
+	}
+	if progress.HasOnlyParity() && !e.hasReportedNoDocument {
+		e.hasReportedNoDocument = true
+		e.printMessage("NO DOCUMENT remains on this disk. Parity is left, which reveals no document by itself. If you can, stay on until the disk is empty.")
 	}
 	message, elapsed := e.describeProgress(progress), time.Since(e.lastMessageTime)
 	if elapsed >= maxProgressInterval || elapsed >= minProgressInterval && message != e.lastMessage {
@@ -344,7 +352,10 @@ func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
 }
 
 func describeContents(progress volunteer.Progress) string {
-	documents := fmt.Sprintf("%s (%s)", english.Plural(progress.CopyCount, "document", ""), units.Size(progress.ByteCount))
+	documents := fmt.Sprintf("%s (%s)", english.Plural(progress.GetDocumentCount(), "document", ""), units.Size(progress.ByteCount-progress.ParityByteCount))
+	if progress.ParityCount > 0 {
+		documents += fmt.Sprintf(", %s (%s)", english.Plural(progress.ParityCount, "parity object", ""), units.Size(progress.ParityByteCount))
+	}
 	if progress.HasUnlabelledBytes {
 		documents += ", " + unlabelledBytesText
 	}

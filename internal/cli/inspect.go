@@ -8,6 +8,7 @@ import (
 
 type inspectedCopy struct {
 	ObjectID   protocol.ObjectID   `json:"object_id"`
+	Kind       protocol.ObjectKind `json:"kind"`
 	TransferID protocol.TransferID `json:"transfer_id"`
 	Version    protocol.Version    `json:"version"`
 	Group      protocol.GroupID    `json:"group"`
@@ -48,7 +49,7 @@ func runInspect(app *application, flag *dataDirectoryFlag) error {
 	rows := make([]inspectedCopy, len(scan.Copies))
 	for index, found := range scan.Copies {
 		rows[index] = inspectedCopy{
-			ObjectID: found.Label.Object, TransferID: found.Label.Transfer, Version: found.Label.Version,
+			ObjectID: found.Label.Object, Kind: found.Label.Object.GetKind(), TransferID: found.Label.Transfer, Version: found.Label.Version,
 			Group: found.Group, Size: found.Label.Size, Path: found.Path, Offset: found.Offset,
 		}
 	}

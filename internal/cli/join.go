@@ -17,22 +17,32 @@ import (
 // referenceLoad is the amount for which join states the cost of a peer that has no limits.
 const referenceLoad units.Size = 1e9
 
+// parityTrafficShare is the share of a peer's bytes that move in one epoch with the default settings of parity.
+// Half of them are documents, the other half moves every six epochs, and repair adds 4%.
+const parityTrafficShare = (1 + 1.0/6) / 2 * 1.04
+
 type joinOptions struct {
 	directory      dataDirectoryFlag
 	invitationPath string
 	settings       datadir.Config
 }
 
-// joinReport states the cost of holding HeldBytes.
+// joinReport states the cost without parity, which is the higher one for each byte, and with it. An invitation does not show the setting.
 type joinReport struct {
-	ID                   protocol.PeerID `json:"id"`
-	DataDirectory        string          `json:"data_dir"`
-	Listen               string          `json:"listen"`
-	EpochSeconds         float64         `json:"epoch_seconds"`
-	HeldBytes            int64           `json:"held_bytes"`
-	IsLimit              bool            `json:"is_limit"` // Whether HeldBytes is the most that the peer can hold.
-	BytesPerSecond       int64           `json:"traffic_bytes_per_second"`
-	DiskWriteBytesPerDay int64           `json:"disk_write_bytes_per_day"`
+	ID            protocol.PeerID `json:"id"`
+	DataDirectory string          `json:"data_dir"`
+	Listen        string          `json:"listen"`
+	EpochSeconds  float64         `json:"epoch_seconds"`
+	holdingCost
+	WithParity holdingCost `json:"with_parity"`
+}
+
+// holdingCost is the cost of holding HeldBytes.
+type holdingCost struct {
+	HeldBytes            int64 `json:"held_bytes"`
+	IsLimit              bool  `json:"is_limit"` // Whether HeldBytes is the most that the peer can hold.
+	BytesPerSecond       int64 `json:"traffic_bytes_per_second"`
+	DiskWriteBytesPerDay int64 `json:"disk_write_bytes_per_day"`
 }
 
 func newJoinCommand(app *application) *cobra.Command {
@@ -66,8 +76,10 @@ func runJoin(app *application, options *joinOptions) error {
 		return err
 	}
 	epoch := invitation.GetLatestEpoch()
-	report := estimateCost(options.settings, epoch)
-	report.ID, report.DataDirectory = subject.ID, path
+	report := joinReport{
+		ID: subject.ID, DataDirectory: path, Listen: options.settings.Listen, EpochSeconds: epoch.Seconds(),
+		holdingCost: estimateCost(options.settings, epoch, 1), WithParity: estimateCost(options.settings, epoch, parityTrafficShare),
+	}
 
 	costHeading := "With no limits set, for every %s that the peer holds"
 	if report.IsLimit {
@@ -80,6 +92,9 @@ Each document moves on after %s, unless the administrator changes that.
 `+costHeading+`:
   network  %s up and as much down, while the peer runs (%s each way a month)
   disk     %s written a day
+That is without parity. With parity, which is the default, about half of what the peer holds moves less often. For %s:
+  network  %s up and as much down (%s each way a month)
+  disk     %s written a day
 
 Your router needs no setup. Forwarding TCP port %s to this machine helps the archive, but is optional.
 Delete the invitation file now: it holds this peer's key.
@@ -87,14 +102,16 @@ Delete the invitation file now: it holds this peer's key.
 Start the peer:  %s
 Then check it:   %s`,
 		report.ID, path, epoch, units.Size(report.HeldBytes), units.Rate(report.BytesPerSecond),
-		units.Size(30*report.DiskWriteBytesPerDay), units.Size(report.DiskWriteBytesPerDay), port,
+		units.Size(30*report.DiskWriteBytesPerDay), units.Size(report.DiskWriteBytesPerDay),
+		units.Size(report.WithParity.HeldBytes), units.Rate(report.WithParity.BytesPerSecond),
+		units.Size(30*report.WithParity.DiskWriteBytesPerDay), units.Size(report.WithParity.DiskWriteBytesPerDay), port,
 		options.directory.formatCommand("peer"), options.directory.formatCommand("doctor"))
 }
 
-// estimateCost uses the fact that a peer receives, writes and sends all that it holds once per epoch.
-func estimateCost(settings datadir.Config, epoch time.Duration) joinReport {
+// estimateCost uses the fact that a peer receives, writes and sends movedShare of what it holds in each epoch.
+func estimateCost(settings datadir.Config, epoch time.Duration, movedShare float64) holdingCost {
 	heldBytes := float64(settings.MaxStorage)
-	if uploadable := float64(settings.MaxUpload) * epoch.Seconds(); uploadable > 0 && (heldBytes == 0 || uploadable < heldBytes) {
+	if uploadable := float64(settings.MaxUpload) * epoch.Seconds() / movedShare; uploadable > 0 && (heldBytes == 0 || uploadable < heldBytes) {
 		heldBytes = uploadable
 	}
 	if settings.MaxMonthlyTraffic > 0 {
@@ -103,11 +120,11 @@ func estimateCost(settings datadir.Config, epoch time.Duration) joinReport {
 		affordable := float64(settings.GetLimits().GetLoadLimit(monthStart, allowance.Usage{}, epoch))
 		heldBytes = min(cmp.Or(heldBytes, affordable), affordable)
 	}
-	report := joinReport{Listen: settings.Listen, EpochSeconds: epoch.Seconds(), IsLimit: heldBytes > 0}
+	report := holdingCost{IsLimit: heldBytes > 0}
 	if !report.IsLimit {
 		heldBytes = float64(referenceLoad)
 	}
-	rate := heldBytes / epoch.Seconds()
+	rate := movedShare * heldBytes / epoch.Seconds()
 	report.HeldBytes, report.BytesPerSecond, report.DiskWriteBytesPerDay = int64(heldBytes), int64(rate), int64(rate*(24*time.Hour).Seconds()*settings.ActiveHours.GetDayShare())
 	return report
 }

@@ -135,7 +135,7 @@ func watchSecondSignal() (received <-chan struct{}, stopWatching func()) {
 func (a *application) newStopPrinter(logger *slog.Logger) func(peer.StopProgress) {
 	var printedAt time.Time
 	return func(progress peer.StopProgress) {
-		if !progress.IsFinal && (progress.CopyCount == 0 || time.Since(printedAt) < stopProgressInterval) {
+		if !progress.IsFinal && (progress.CopyCount+progress.ParityCount == 0 || time.Since(printedAt) < stopProgressInterval) {
 			return
 		}
 		printedAt = time.Now()
@@ -145,10 +145,12 @@ func (a *application) newStopPrinter(logger *slog.Logger) func(peer.StopProgress
 			logger.Warn("documents stay on this disk", "copy_count", count, "byte_count", progress.ByteCount)
 		case a.isJSON:
 			logger.Info("handing off before the stop", "copy_count", count, "byte_count", progress.ByteCount)
+		case !progress.IsFinal && count == 0:
+			a.printNotice("Every document has left. Handing off parity: %d objects left. Press Ctrl-C again to stop at once.", progress.ParityCount)
 		case !progress.IsFinal:
 			a.printNotice("Handing off: %d documents (%s) left. Press Ctrl-C again to stop at once.", count, size)
 		case count > 0:
-			a.printNotice("warning: %d documents (%s) stay on this disk. Nobody can read them until this peer runs again.", count, size)
+			a.printNotice("warning: %d documents (%s) stay on this disk. Unless parity protects them, nobody can read them until this peer runs again.", count, size)
 		default:
 			a.printNotice("Stopped. No document stays on this disk.")
 		}

@@ -15,11 +15,13 @@ type recoveryChoice struct {
 	Command string            `json:"command"`
 	Effect  string            `json:"effect"`
 	Peers   []protocol.PeerID `json:"peers"`
-	// DocumentCount documents are recorded on Peers, which may also hold some that have no record.
+	// DocumentCount documents that parity cannot decode are recorded on Peers, which may also hold some that have no record.
 	// A revocation affects every group, so its count covers the archive. The other choices affect and count one group.
 	DocumentCount int64 `json:"document_count"`
 	// UncountedGroupCount other groups have no majority or are recovering, so DocumentCount may lack their documents.
 	UncountedGroupCount int `json:"uncounted_group_count"`
+	// ExposedCopyCount counts the further copies on those disks: of documents that parity has rebuilt, or would. Only a revocation has it.
+	ExposedCopyCount int64 `json:"exposed_copy_count"`
 }
 
 // revocationPreviews has what the revocation of each peer that a recovery waits for would give up.
@@ -53,6 +55,7 @@ func newRevocationChoice(result recovery.Result, previews revocationPreviews) re
 	choice := recoveryChoice{Command: "custody revoke ID --force", Effect: "gives up for good, in every group,", Peers: result.UnreachablePeers}
 	for _, peer := range choice.Peers {
 		choice.DocumentCount += previews[peer].DocumentCount
+		choice.ExposedCopyCount += previews[peer].DecodableCount + previews[peer].RebuiltCopyCount
 	}
 	for _, group := range previews[choice.Peers[0]].IncompleteGroups {
 		if group != result.Group {
@@ -114,6 +117,9 @@ func (a *application) printRecoveryDetails(row groupRecovery) (err error) {
 	}
 	for _, choice := range row.Choices {
 		printLine("  '%s' %s the peers %v, with %d recorded documents and any unrecorded ones.", choice.Command, choice.Effect, choice.Peers, choice.DocumentCount)
+		if choice.ExposedCopyCount > 0 {
+			printLine("    Their disks are NOT SAFE: they also keep the copies of %d documents that parity restores elsewhere.", choice.ExposedCopyCount)
+		}
 		if choice.UncountedGroupCount > 0 {
 			printLine("    That is a lower bound: %d other groups have no majority or are recovering.", choice.UncountedGroupCount)
 		}

@@ -60,7 +60,7 @@ with its documents, and counts in the quorum of 'custody recover-group'.`,
 	flags.StringVar(&options.listPath, "peers", "", "`file` with one ID or host:port a line")
 	flags.DurationVar(&options.absenceDuration, "absent-for", 0, "revoke every peer that has been absent for this long, such as 720h")
 	flags.BoolVar(&options.isDraining, "drain", false, "first wait until the peers have handed off their objects and witness replicas")
-	flags.BoolVar(&options.isForced, "force", false, "revoke at once, also an unknown ID; a peer's objects become unreadable")
+	flags.BoolVar(&options.isForced, "force", false, "revoke at once, also an unknown ID; a peer's documents are lost unless parity rebuilds them")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "list the peers and the documents that --force would give up, and change nothing")
 	command.MarkFlagsMutuallyExclusive("drain", "force")
 	command.MarkFlagsMutuallyExclusive("drain", "absent-for")
@@ -166,6 +166,12 @@ func previewRevoke(ctx context.Context, app *application, archive *admin.Admin, 
 		copies := slices.Concat(preview.Documents, preview.KeptCopies)
 		err = app.printResult(preview, "Would revoke %s %s, with %d documents and %d kept copies.",
 			cmp.Or(preview.Role, "the unknown ID"), strings.TrimSpace(preview.ID.String()+" "+preview.Name), preview.DocumentCount, preview.KeptCopyCount)
+		if err == nil && !app.isJSON && preview.DecodableCount > 0 {
+			err = app.printLine("  Its %d other documents would be rebuilt from parity. Its disk keeps their copies, so it is NOT SAFE.", preview.DecodableCount)
+		}
+		if err == nil && !app.isJSON && preview.RebuiltCopyCount > 0 {
+			err = app.printLine("  Its disk is NOT SAFE: it may still have the copies of %d documents that were rebuilt elsewhere.", preview.RebuiltCopyCount)
+		}
 		for index := 0; err == nil && !app.isJSON && index < len(copies); index++ {
 			err = app.printLine("  %s", cmp.Or(copies[index].Name, copies[index].ID))
 		}

@@ -16,6 +16,8 @@ const (
 	uplinkPollPeriod = time.Second
 )
 
+const errorParityInUse errorCode = "parity_in_use"
+
 func (a *application) warnOfShortEpoch(ctx context.Context, archive *admin.Admin) {
 	status, err := archive.GetStatus(ctx, uplinkPollPeriod)
 	if err != nil {
@@ -35,10 +37,18 @@ func newSettingsCommand(app *application) *cobra.Command {
 		Short: "Change settings of the running archive; evacuation ignores a pause",
 		Args:  cobra.MinimumNArgs(1),
 	}
+	isForced := setCommand.Flags().Bool("force", false, "set parity=off although documents may depend on it, which makes them unreadable while their holders are away")
 	app.setAdminAction(setCommand, defaultOrderTimeout, func(ctx context.Context, archive *admin.Admin, assignments []string) error {
 		var changes admin.Settings
 		for _, assignment := range assignments {
 			if err := changes.ApplyAssignment(assignment); err != nil {
+				return err
+			}
+		}
+		if changes.Parity == admin.ParityOff && !*isForced {
+			if err := archive.CheckParityRemoval(ctx); errors.Is(err, admin.ErrParityInUse) {
+				return newExitError(exitRefused, errorParityInUse, "%w: repeat the command later, or pass --force", err)
+			} else if err != nil {
 				return err
 			}
 		}

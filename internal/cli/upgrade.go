@@ -23,7 +23,8 @@ The command does not wait for late volunteers. Their peers serve and hand on wha
 replicas, and get nothing new until they are upgraded. It refuses if the upgraded peers are too few to take over.
 Repeating it is safe.
 
-From then on, groups of five witnesses grow to seven while the archive has 40 dialable peers.`,
+From then on, parity protects the documents unless that setting is off; the command warns if it cannot fit.
+Groups of five witnesses grow to seven while the archive has 40 dialable peers.`,
 		Args: cobra.NoArgs,
 	}
 	isDryRun := finalizeCommand.Flags().Bool("dry-run", false, "list the peers that are not upgraded, check that the others suffice, and change nothing")
@@ -45,6 +46,9 @@ func (a *application) finalizeUpgrade(ctx context.Context, archive *admin.Admin,
 	for _, peer := range upgrade.OutdatedPeers {
 		a.printNotice("not upgraded: peer %s at %s is %s, runs %s, and has %d documents and %d witness replicas",
 			peer.ID, peer.Address, string(peer.State), peer.SoftwareVersion, peer.ObjectCount, peer.ReplicaCount)
+	}
+	for _, shortage := range upgrade.ParityShortages {
+		a.printNotice("warning: parity starts with this upgrade and does not fit: %s. Add peers, or run 'custody settings set parity=off'", shortage)
 	}
 	if err := upgrade.CheckFeasibility(); err != nil {
 		return errors.Join(a.printUpgrade(upgrade, "The archive is unchanged."),

@@ -97,8 +97,10 @@ func (p *Peer) collectMetrics(output chan<- prometheus.Metric) {
 type metricSink chan<- prometheus.Metric
 
 func (s metricSink) addHolderMetrics(counters protocol.HolderCounters) {
-	s.addGauge("copies", "Copies held.", float64(counters.CopyCount))
-	s.addGauge("copy_bytes", "Size of the copies held.", float64(counters.ByteCount))
+	s.addGauge("copies", "Documents held.", float64(counters.CopyCount-counters.ParityCount))
+	s.addGauge("copy_bytes", "Size of the documents held.", float64(counters.ByteCount-counters.ParityByteCount))
+	s.addGauge("parity_copies", "Parity objects held.", float64(counters.ParityCount))
+	s.addGauge("parity_bytes", "Size of the parity objects held.", float64(counters.ParityByteCount))
 	s.addGauge("available_bytes", "Space for more copies, within the quota and the file system.", float64(counters.AvailableByteCount))
 	s.addGauge("unconfirmed_copies", "Copies that await a copy status of their witnesses.", float64(counters.UnconfirmedCount))
 	s.addGauge("damaged_copies", "Current copies that are missing or corrupt.", float64(counters.DamagedCount))

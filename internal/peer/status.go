@@ -47,6 +47,7 @@ func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
 		},
 		Holder: protocol.HolderCounters{
 			CopyCount: copies.CopyCount, ByteCount: copies.ByteCount, AvailableByteCount: p.getAvailableBytes(),
+			ParityCount: copies.ParityCount, ParityByteCount: copies.ParityByteCount,
 			UnconfirmedCount: copies.UnconfirmedCount, DamagedCount: len(copies.Damaged),
 			ActiveHandoffCount: copies.ActiveHandoffCount, BlockedGroupCount: copies.BlockedGroupCount,
 			LacksReceiver: copies.LacksReceiver, UploadRate: copies.UploadRate, OldestHoldDuration: copies.OldestHoldDuration,

@@ -17,9 +17,10 @@ const (
 
 // StopProgress describes what a stopping peer still holds.
 type StopProgress struct {
-	CopyCount int
-	ByteCount int64
-	IsFinal   bool // These copies stay on the disk.
+	CopyCount   int // Of documents, as is ByteCount.
+	ByteCount   int64
+	ParityCount int
+	IsFinal     bool // These copies stay on the disk.
 }
 
 // handOffWork hands off copies and seats for as long as that makes progress, and for at most StopTimeout.
@@ -54,7 +55,7 @@ func (p *Peer) handOffWork() {
 			p.logger.Info("stopping", "remaining_copy_count", status.CopyCount, "remaining_replica_count", replicaCount)
 		}
 		if p.config.OnStopProgress != nil {
-			p.config.OnStopProgress(StopProgress{status.CopyCount, status.ByteCount, isFinal})
+			p.config.OnStopProgress(StopProgress{status.CopyCount - status.ParityCount, status.ByteCount - status.ParityByteCount, status.ParityCount, isFinal})
 		}
 	}
 }

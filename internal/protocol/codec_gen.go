@@ -5586,12 +5586,16 @@ func (z GetEvents) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z GetGroupStatus) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *GetGroupStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.IncludeHolders)
 	o = msgp.AppendBool(o, z.IncludeTransfers)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ExcludedHolders)))
+	for za0001 := range z.ExcludedHolders {
+		o = msgp.AppendUint64(o, uint64(z.ExcludedHolders[za0001]))
+	}
 	return
 }
 
@@ -5620,6 +5624,31 @@ func (z *GetGroupStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExcludedHolders")
+			return
+		}
+		if cap(z.ExcludedHolders) >= int(zb0002) {
+			z.ExcludedHolders = (z.ExcludedHolders)[:zb0002]
+		} else {
+			z.ExcludedHolders = make([]PeerID, zb0002)
+		}
+		for za0001 := range z.ExcludedHolders {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ExcludedHolders", za0001)
+					return
+				}
+				z.ExcludedHolders[za0001] = PeerID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5633,8 +5662,8 @@ func (z *GetGroupStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z GetGroupStatus) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize
+func (z *GetGroupStatus) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ExcludedHolders) * (msgp.Uint64Size))
 	return
 }
 
@@ -7265,8 +7294,8 @@ func (z HistoryPoint) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HolderCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 27
+	o = append(o, 0xdc, 0x0, 0x1b)
 	o = msgp.AppendInt(o, z.CopyCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
 	o = msgp.AppendInt64(o, z.AvailableByteCount)
@@ -7295,6 +7324,8 @@ func (z *HolderCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.OverdueCount)
 	o = msgp.AppendInt(o, z.UnreadableCount)
 	o = msgp.AppendInt(o, z.BlockedOverdueCount)
+	o = msgp.AppendInt(o, z.ParityCount)
+	o = msgp.AppendInt64(o, z.ParityByteCount)
 	return
 }
 
@@ -7520,6 +7551,22 @@ func (z *HolderCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ParityCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ParityCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ParityByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ParityByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7534,15 +7581,15 @@ func (z *HolderCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HolderCounters) Msgsize() (s int) {
-	s = 3 + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.FailureCounts) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize
+	s = 3 + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.FailureCounts) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *HolderLoad) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
 	o = msgp.AppendInt64(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
@@ -7554,6 +7601,7 @@ func (z *HolderLoad) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ParityByteCount)
 	o = msgp.AppendInt64(o, z.UndecodableCount)
 	o = msgp.AppendInt64(o, z.RebuiltCount)
+	o = msgp.AppendInt64(o, z.DecodableDamagedCount)
 	return
 }
 
@@ -7658,6 +7706,14 @@ func (z *HolderLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DecodableDamagedCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DecodableDamagedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7672,7 +7728,7 @@ func (z *HolderLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HolderLoad) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Domain) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Domain) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -9107,8 +9163,8 @@ func (z *ListCopies) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListRecords) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBytes(o, []byte(z.Prefix))
 	o = msgp.AppendBool(o, z.Shallow)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
@@ -9117,6 +9173,10 @@ func (z *ListRecords) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.ListsKept)
 	o = msgp.AppendDuration(o, z.MaxHoldDuration)
 	o = msgp.AppendBool(o, z.IncludesParity)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ExcludedHolders)))
+	for za0002 := range z.ExcludedHolders {
+		o = msgp.AppendUint64(o, uint64(z.ExcludedHolders[za0002]))
+	}
 	return
 }
 
@@ -9201,6 +9261,31 @@ func (z *ListRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ExcludedHolders")
+			return
+		}
+		if cap(z.ExcludedHolders) >= int(zb0004) {
+			z.ExcludedHolders = (z.ExcludedHolders)[:zb0004]
+		} else {
+			z.ExcludedHolders = make([]PeerID, zb0004)
+		}
+		for za0002 := range z.ExcludedHolders {
+			{
+				var zb0005 uint64
+				zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ExcludedHolders", za0002)
+					return
+				}
+				z.ExcludedHolders[za0002] = PeerID(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9215,7 +9300,7 @@ func (z *ListRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRecords) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len([]byte(z.Prefix)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize
+	s = 1 + msgp.BytesPrefixSize + len([]byte(z.Prefix)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ExcludedHolders) * (msgp.Uint64Size))
 	return
 }
 

@@ -74,6 +74,9 @@ type HolderCounters struct {
 	UnreadableCount    int    // Documents outside DamagedCount whose last probe failed with an I/O error. It is not cumulative.
 	// BlockedOverdueCount counts the copies past the grace period whose groups do not answer. It is not cumulative.
 	BlockedOverdueCount int
+	// ParityCount and ParityByteCount are the parts of CopyCount and ByteCount that are parity. The counts of handoffs omit parity.
+	ParityCount     int
+	ParityByteCount int64
 }
 
 // WitnessCounters describes a peer's witness replicas.

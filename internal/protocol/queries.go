@@ -97,6 +97,8 @@ type ListRecords struct {
 	MaxHoldDuration time.Duration
 	// IncludesParity also lists the parity objects, unless Prefix is set.
 	IncludesParity bool
+	// ExcludedHolders applies to Record.IsDecodable as GetGroupStatus.ExcludedHolders does to the counts.
+	ExcludedHolders []PeerID
 }
 
 // NewMajorityProbe returns the cheapest query that needs a witness majority: a listing from the highest object ID.
@@ -300,6 +302,9 @@ func (h *PlacementHints) TakeCollector(class BatchClass, count int) PeerID {
 type GetGroupStatus struct {
 	IncludeHolders   bool
 	IncludeTransfers bool
+	// ExcludedHolders count as missing, because they have not answered the caller, or because it may revoke them.
+	// For an administrator, so do the holders that the leader's directory lists as absent or retired.
+	ExcludedHolders []PeerID
 }
 
 // GroupStatus summarizes one group.
@@ -344,6 +349,8 @@ type HolderLoad struct {
 	UndecodableCount int64
 	// RebuiltCount is the number of documents that were rebuilt elsewhere, and whose wipe this holder has not confirmed.
 	RebuiltCount int64
+	// DecodableDamagedCount is the part of DamagedCount that can be decoded.
+	DecodableDamagedCount int64
 }
 
 // TransferStatus describes a pending transfer.

@@ -71,6 +71,17 @@ func (k ObjectKind) String() string { return getEnumName(objectKindNames, k) }
 // MarshalText implements encoding.TextMarshaler.
 func (k ObjectKind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
 
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *ObjectKind) UnmarshalText(text []byte) error {
+	for kind, name := range objectKindNames {
+		if name == string(text) {
+			*k = kind
+			return nil
+		}
+	}
+	return NewError(CodeInvalid, "the object kind is %q, expected document or parity", text)
+}
+
 // parityMarker is in bytes 2 to 8 of the ID of a parity object. Bytes 0 and 1 select the group, and the rest has the stripe and the slot.
 // The keyed hash of a name has these 56 bits once in 7e8 archives of 100 million documents, and the ledger refuses to store that name.
 const parityMarker = "\x00parity"

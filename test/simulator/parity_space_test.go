@@ -168,3 +168,14 @@ func TestParityOnWhichADocumentDependsIsNotReleased(t *testing.T) {
 		c.assertResult(c.readFirstObject(), resultOK)
 	})
 }
+
+func TestDamagedParityDoesNotKeepAPeerInDanger(t *testing.T) {
+	t.Parallel()
+	runScript(t, spaceShape, func(c *cluster) {
+		evacuating := c.loadPausedArchive()
+		keys := evacuating.disk.listCopyKeys()
+		evacuating.disk.corruptCopy(keys[slices.IndexFunc(keys, func(key copyKey) bool { return key.object.IsParity() })])
+		evacuating.setState(protocol.PeerDanger)
+		c.waitForCondition(30*time.Second, "the disk is empty", func() bool { return len(evacuating.disk.copies) == 0 })
+	})
+}

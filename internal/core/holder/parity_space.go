@@ -10,7 +10,7 @@ import (
 // except for the bytes that are really free. Parity leaves some of those alone, and a peer that runs short of them hands parity off.
 // If no other peer has room either, the peer has its group release that parity. journal/placement-classes.md explains the shares.
 const (
-	// Parity enters a peer only up to maxParityShare of its storage, and repair only up to that share of its uplink's capacity.
+	// Parity enters a peer only up to maxParityShare of its storage, and a derivation that can wait only up to that share of its uplink's capacity.
 	maxParityShare = 0.85
 	// Above maxKeptShare of its storage a peer displaces parity. The gap to maxParityShare keeps that parity from returning.
 	maxKeptShare = 0.9
@@ -68,12 +68,13 @@ func (r *Receiver) displaceParity() {
 	}
 }
 
-// isTooLoadedForRepair reports whether repair would leave the uplink too little room for rotation.
-func (r *Receiver) isTooLoadedForRepair(offer *protocol.Offer) bool {
+// isTooLoadedForDerivation reports whether a derivation that can wait would leave the uplink too little room for rotation.
+func (r *Receiver) isTooLoadedForDerivation(offer *protocol.Offer) bool {
 	uploadBudget := placement.Scale{Epoch: r.policy.getEpoch()}.GetUploadBudget()
 	capacity := float64(r.link.GetUplink()) * uploadBudget.Seconds()
-	// Every output leaves at once, so it counts with its whole size.
-	return offer.IsRepair && !offer.IsUrgent && capacity > 0 && float64(r.getExpectedLoad().ByteCount+offer.ByteCount) > maxParityShare*capacity
+	// Every output leaves at once, so it counts with its size. A larger stripe than one batch cannot be divided, and might fit no peer's epoch.
+	load := r.getExpectedLoad().ByteCount + min(offer.ByteCount, protocol.MaxBatchSize)
+	return offer.Purpose == protocol.PurposeDerivation && !offer.IsUrgent && capacity > 0 && float64(load) > maxParityShare*capacity
 }
 
 // mustLeave reports whether a batch of parity may not stay even if no peer has room for it. After a plain stop the peer returns with it.
@@ -109,4 +110,16 @@ func (s *Sender) releaseParity(outgoing *handoff) {
 		}
 		s.finishHandoff(outgoing, phaseUnconfirmed)
 	})
+}
+
+// releaseDamagedParity lets an evacuation end. Such parity cannot be sent, and its leader may leave one missing slot unfilled for a day.
+func (s *Scrubber) releaseDamagedParity() {
+	if !s.isEvacuationAnnounced() {
+		return
+	}
+	for _, b := range s.inventory.batches {
+		if damaged := filterCopies(b.copies, func(held *heldCopy) bool { return held.isParity() && held.isDamaged() && !held.isSuspected() }); len(damaged) > 0 {
+			callGroup(s.localPeer, b.group.id, &protocol.ReleaseParity{Copies: getRefs(damaged)}, commandTimeout, func(*protocol.Done, error) { s.requestCheck(b) })
+		}
+	}
 }

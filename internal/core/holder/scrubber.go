@@ -134,6 +134,7 @@ func (s *Scrubber) rereadCopies(copies []*heldCopy, startedAt reactor.Instant) {
 		s.isRereading, s.pausedUntil = false, min(max(s.pausedUntil, now)+rereadPauseFactor*(now-startedAt), now+maxRereadPause)
 		s.applyReread(copies, readable)
 		s.saveSuspicions()
+		s.releaseDamagedParity()
 		s.space.updateRetention()
 		if s.inventory.hasCopy((*heldCopy).isSuspected) {
 			s.requestReread()

@@ -20,6 +20,8 @@ const (
 type Status struct {
 	CopyCount          int // Includes every element of Damaged, and lost copies whose damage is not yet recorded.
 	ByteCount          int64
+	ParityCount        int // The part of CopyCount that is parity. The counts of sent and received copies omit parity.
+	ParityByteCount    int64
 	UnconfirmedCount   int
 	ActiveHandoffCount int
 	BlockedGroupCount  int           // Groups with copies here whose witness majority is unreachable.
@@ -63,6 +65,7 @@ func (h *Holder) GetStatus() Status {
 	wipes := &h.Reconciler.wipes
 	status := Status{
 		CopyCount: h.Inventory.objectCount, ByteCount: h.Inventory.byteCount, DamagedLabelCount: h.disk.getDamagedLabelCount(),
+		ParityCount: h.Inventory.parityCount, ParityByteCount: h.Inventory.parityByteCount,
 		ActiveHandoffCount: h.link.GetTransferCount(), LacksReceiver: h.sender.lacksReceiver,
 		UploadRate: h.link.GetEstimate().Uplink, DownloadRate: h.link.GetDownlink(), HandoffPace: h.link.GetPace(), UplinkLimit: h.link.GetUplink(),
 		SentCount: wipes.sentCount, SentByteCount: wipes.sentByteCount, WipedCount: wipes.wipedCount, ReceivedCount: h.Receiver.receivedCount,
@@ -101,6 +104,9 @@ func (s *Status) addBatch(b *batch, isHeldTooLong, maySend bool) {
 		}
 		if held.isAbsent {
 			s.CopyCount++
+		}
+		if held.isAbsent && held.isParity() {
+			s.ParityCount++
 		}
 	}
 	if isHeldTooLong && isBlocked {

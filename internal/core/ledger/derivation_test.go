@@ -149,7 +149,7 @@ func (f *fixture) markLost(slots ...protocol.Slot) {
 
 func (f *fixture) getParityStatus() *protocol.GroupStatus {
 	status := f.GetStatus(&protocol.GetGroupStatus{IncludeHolders: true}, f.now, 0)
-	f.stripes.CompleteStatus(status, true)
+	f.stripes.CompleteStatus(status, true, nil)
 	return status
 }
 

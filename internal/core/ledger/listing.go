@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/protocol"
 )
 
@@ -28,7 +29,7 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 		}
 		page.Incomplete = page.KeptObjectCount > 0
 	}
-	directories := map[string]bool{}
+	directories, excluded := map[string]bool{}, stripes.NewExclusion(query.ExcludedHolders)
 	size, scanCount := 0, 0
 	objects := l.records.IterateDocuments(query.Start)
 	if query.IncludesParity && len(query.Prefix) == 0 {
@@ -62,7 +63,7 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 		if l.recovery.IsClosed() || !query.OmitDetails && record.Damage == protocol.CodeOK && l.recovery.IsVersionUndecided(current.Label.Object) {
 			record.Damage = protocol.CodeUnrecovered
 		}
-		l.stripes.DescribeProtection(current, &record)
+		l.stripes.DescribeProtection(current, &record, excluded)
 		if query.MaxHoldDuration > 0 && !current.Label.Object.IsParity() && l.records.MeasureHold(current) > query.MaxHoldDuration {
 			page.OverdueIndexes = append(page.OverdueIndexes, len(page.Records))
 		}

@@ -30,7 +30,7 @@ func (l *Ledger) GetRecord(id protocol.ObjectID) (protocol.Record, *protocol.Err
 func (l *Ledger) GetProtectedRecord(id protocol.ObjectID) (protocol.Record, *protocol.Error) {
 	record, err := l.GetRecord(id)
 	if err == nil {
-		l.stripes.DescribeProtection(l.records.FindObject(id), &record)
+		l.stripes.DescribeProtection(l.records.FindObject(id), &record, nil)
 	}
 	return record, err
 }

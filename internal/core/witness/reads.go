@@ -1,9 +1,12 @@
 package witness
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"custody/internal/core/ledger"
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
@@ -62,7 +65,11 @@ func (r *reader) answerQuery(caller protocol.Caller, query protocol.Message, rep
 	case *protocol.ConfirmColumns:
 		r.answerConfirmed(reply, func() protocol.Message { return r.confirmColumns(caller.ID, request) })
 	case *protocol.ListRecords:
-		r.answerConfirmed(reply, func() protocol.Message { return r.leader.GetLedger().ListRecords(request) })
+		r.answerConfirmed(reply, func() protocol.Message {
+			query := *request
+			query.ExcludedHolders = r.listExcludedHolders(caller, request.ExcludedHolders)
+			return r.leader.GetLedger().ListRecords(&query)
+		})
 	default:
 		reply(protocol.NewError(protocol.CodeInvalid, "%s is not a group request", protocol.GetMessageName(query)))
 	}
@@ -79,10 +86,22 @@ func (r *reader) answerConfirmed(reply replyFunc, evaluate func() protocol.Messa
 	})
 }
 
+// listExcludedHolders completes protocol.GetGroupStatus.ExcludedHolders. The marks follow the directory only after a ping, which a busy leader postpones.
+func (r *reader) listExcludedHolders(caller protocol.Caller, requested []protocol.PeerID) []protocol.PeerID {
+	stored := r.leader.GetLedger().GetRecords()
+	if caller.Role != protocol.RoleAdministrator || stored.GetParityByteCount() == 0 {
+		return requested
+	}
+	isPresent := func(holder protocol.PeerID) bool {
+		return !r.table.Peers.IsAbsent(holder) && !r.table.Peers.IsRetired(holder)
+	}
+	return append(slices.DeleteFunc(slices.Sorted(maps.Keys(stored.CollectHolders())), isPresent), requested...)
+}
+
 func (r *reader) getGroupStatus(caller protocol.Caller, query *protocol.GetGroupStatus) *protocol.GroupStatus {
 	status := r.leader.GetLedger().GetStatus(query, r.reactor.Clock.GetWallTime(), r.table.Orders.GetSettings().Epoch+protocol.GracePeriod)
 	status.Term = r.leader.GetTerm()
-	r.leader.GetLedger().GetStripes().CompleteStatus(status, query.IncludeHolders)
+	r.leader.GetLedger().GetStripes().CompleteStatus(status, query.IncludeHolders, stripes.NewExclusion(r.listExcludedHolders(caller, query.ExcludedHolders)))
 	for index, load := range status.Holders {
 		if caller.Role == protocol.RoleAdministrator && r.table.Peers.IsAbsent(load.Holder) {
 			record, _ := r.table.Peers.GetPeer(load.Holder)

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"math"
 	"net/http"
 	"time"
 
@@ -42,8 +43,17 @@ func (s *snapshot) collectMetrics(output chan<- prometheus.Metric) {
 	addGauge("epoch_seconds", "Time within which every document should change holder.", s.overview.EpochSeconds)
 	addGauge("documents", "Documents. Like every count of documents, it omits the groups without a majority.", float64(status.ObjectCount))
 	addGauge("bytes", "Sealed size of the documents.", float64(status.ByteCount))
-	addGauge("lost_documents", "Documents whose holder is revoked, or whose copy is missing or corrupt.", float64(status.LostCount))
-	addGauge("stranded_documents", "Documents whose holder does not answer, or fails to read them.", float64(status.StrandedCount))
+	addGauge("lost_documents", "Documents whose holder is revoked, or whose copy is missing or corrupt, and that parity cannot decode.", float64(status.LostCount))
+	addGauge("stranded_documents", "Documents whose holder does not answer, or fails to read them, and that parity cannot decode.", float64(status.StrandedCount))
+	addGauge("decodable_documents", "Documents that only parity can serve.", float64(status.DecodableCount))
+	addGauge("unprotected_documents", "Documents in no stripe that has been complete.", float64(status.UnprotectedCount))
+	addGauge("degraded_stripes", "Stripes that are due for repair.", float64(status.DegradedStripeCount))
+	addGauge("parity_bytes", "Size of the parity objects.", float64(status.ParityByteCount))
+	toleratedCount := math.NaN()
+	if status.HasProtectedDocument() {
+		toleratedCount = float64(status.ToleratedLossCount)
+	}
+	addGauge("tolerated_holder_losses", "Further holders whose loss leaves every protected document readable, or NaN if none is protected.", toleratedCount)
 	addGauge("overdue_documents", "Documents held past epoch + 60 s, including stranded and lost ones.", float64(status.OverdueCount))
 	addGauge("pending_transfers", "Handoffs and stores in progress.", float64(status.PendingTransferCount))
 	addGauge("groups", "Witness groups.", float64(status.GroupCount))

@@ -161,10 +161,10 @@ func mayShareAddress(peer protocol.PeerRecord, domain string) bool {
 	return alerted.IsGlobalUnicast() && !isInternal(alerted) && isInternal(own) && peer.Reachability.IsOutboundOnly
 }
 
-// selectExpiredHolders returns those of the expired peers that hold objects or kept versions, and that no group knows to be outside domain.
+// selectExpiredHolders returns those of the expired peers that hold objects, kept versions or copies of rebuilt documents, and that no group knows to be outside domain.
 func (s *groupSweep) selectExpiredHolders(expired []protocol.PeerID, domain string) (ids []protocol.PeerID) {
 	for _, id := range expired {
-		if load := s.loads[id]; load.getCopyCount() > 0 && (load.domain == "" || isSameDomain(load.domain, domain)) {
+		if load := s.loads[id]; load.getDiskCopyCount() > 0 && (load.domain == "" || isSameDomain(load.domain, domain)) {
 			ids = append(ids, id)
 		}
 	}

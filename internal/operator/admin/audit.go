@@ -74,10 +74,14 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 		}
 	}
 	peerRetrier, groupRetrier := run.admin.peerRetrier, run.admin.groupRetrier
+	var silentPeers concurrentSet[protocol.PeerID]
 	// Of the present peers only the shard's are probed, because N shards that each dial every peer overload the archive.
 	if err := concurrency.RunTasks(ctx,
 		func(ctx context.Context) error {
-			return peerRetrier.probeTargets(ctx, a.session, probedPeers, a.newPeerCall, peerRetrier.beginOutage)
+			return peerRetrier.probeTargets(ctx, a.session, probedPeers, a.newPeerCall, func(peer protocol.PeerID, err error) {
+				silentPeers.addElement(peer)
+				peerRetrier.beginOutage(peer, err)
+			})
 		},
 		func(ctx context.Context) error {
 			newCall := func(peer protocol.PeerID) fanout.Call { return a.newAbsentPeerCall(peer, absentPeerTimeout) }
@@ -92,6 +96,7 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 	for _, id := range peerRetrier.listDownTargets() {
 		run.initiallyDownPeers[id] = a.isRetiredPeer(id)
 	}
+	run.silentPeers = silentPeers.listSorted()
 	err = concurrency.RunTasks(ctx,
 		func(ctx context.Context) error { return run.checkGroups(ctx, groups) },
 		func(ctx context.Context) error { return run.checkDisks(ctx, peers) })
@@ -117,10 +122,12 @@ type audit struct {
 	options AuditOptions
 	// initiallyDownPeers has the peers that were down before the first listing, and whether each was retired then.
 	initiallyDownPeers map[protocol.PeerID]bool
+	silentPeers        []protocol.PeerID // Sorted. They failed the first probe, and the directory lists them neither as absent nor as retired.
 
 	incompleteGroups concurrentSet[protocol.GroupID]
 	rebuiltGroups    concurrentSet[protocol.GroupID]
 	unlistedPeers    concurrentSet[protocol.PeerID]
+	unsafePeers      concurrentSet[protocol.PeerID]
 
 	mutex  sync.Mutex
 	report AuditReport
@@ -167,16 +174,27 @@ func (r *audit) addFindings(kind FindingKind, group protocol.GroupID, peer proto
 			continue // A bucket needs only its record.
 		}
 		if r.counts[kind]++; r.counts[kind] <= maxFindingCount {
-			r.report.Findings = append(r.report.Findings, Finding{Kind: kind, Object: ref.Object, Group: group, Peer: peer, Transfer: ref.Transfer})
+			r.report.Findings = append(r.report.Findings, Finding{Kind: kind, Object: ref.Object, Group: group, Peer: peer, Transfer: ref.Transfer, ObjectKind: ref.Object.GetKind()})
 		}
 	}
 }
 
-func (r *audit) addChecked(recordCount, copyCount int) {
+// addUnansweredCopy reports a copy whose holder is unreachable or retired, unless nothing depends on that copy. The leader replaces parity by itself.
+func (r *audit) addUnansweredCopy(kind FindingKind, group protocol.GroupID, holder protocol.PeerID, ref protocol.CopyRef, isDecodable bool) {
+	switch {
+	case ref.Object.IsParity():
+	case isDecodable:
+		r.addToCount(&r.report.DecodableCount, countIf(!sealing.IsBucketMarker(ref.Object)))
+	default:
+		r.addFindings(kind, group, holder, ref)
+	}
+}
+
+// addToCount takes a field of the report.
+func (r *audit) addToCount(count *int64, addend int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.report.CheckedCount += int64(recordCount)
-	r.report.CheckedCopyCount += int64(copyCount)
+	*count += int64(addend)
 }
 
 func (r *audit) addFindingName(ctx context.Context, index int, finding Finding) error {
@@ -193,6 +211,7 @@ func (r *audit) finishReport() *AuditReport {
 	report.LostCount, report.WrongStripeCount = r.counts[FindingLost], r.counts[FindingWrongStripe]
 	report.StrandedCount, report.UndecidedCount = r.counts[FindingStranded], r.counts[FindingUndecided]
 	report.UnreachablePeers, report.IncompleteGroups = slices.DeleteFunc(r.unlistedPeers.listSorted(), r.admin.isRetiredPeer), r.incompleteGroups.listSorted()
+	report.UnsafePeers = r.unsafePeers.listSorted()
 	report.UnreachablePeerCount, report.IncompleteGroupCount = len(report.UnreachablePeers), len(report.IncompleteGroups)
 	slices.SortFunc(report.Findings, func(left, right Finding) int {
 		return cmp.Or(cmp.Compare(left.Kind, right.Kind), cmp.Compare(left.Peer, right.Peer), cmp.Compare(left.Name, right.Name))

@@ -31,7 +31,7 @@ func (r *audit) checkDisk(ctx context.Context, peer protocol.PeerID) error {
 			r.unlistedPeers.addElement(peer)
 			return nil
 		}
-		r.addChecked(0, len(copies))
+		r.addToCount(&r.report.CheckedCopyCount, countMatches(copies, func(listed *protocol.ListedCopy) bool { return !listed.Label.Object.IsParity() }))
 		if err := r.checkDiskPage(ctx, peer, copies); err != nil {
 			return err
 		}

@@ -32,6 +32,7 @@ type expectedCopies struct {
 	overdue         []protocol.CopyRef
 	isOverwritten   map[protocol.CopyRef]bool // Has only elements of overdue.
 	isMarkedMissing map[protocol.CopyRef]bool
+	isUndecodable   map[protocol.CopyRef]bool // Filled only for a holder that isInitiallyUnreachable.
 }
 
 // checkGroups compares the records of the groups with their holders' disks.
@@ -52,28 +53,38 @@ func (r *audit) recordMajorityLoss(group protocol.GroupID, err error) error {
 
 // checkGroup checks every record of a group. It measures hold duration on the leader's clock, as read before the listing.
 func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
-	status, err := callGroup[*protocol.GroupStatus](ctx, r.admin, group, &protocol.GetGroupStatus{})
+	status, err := callGroup[*protocol.GroupStatus](ctx, r.admin, group, &protocol.GetGroupStatus{IncludeHolders: true})
 	if err != nil {
 		return err
+	}
+	for _, load := range status.Holders {
+		// The disk of a holder that answers is checked itself.
+		if load.RebuiltCount > 0 && (r.isInitiallyUnreachable(load.Holder) || r.admin.isRetiredPeer(load.Holder)) {
+			r.unsafePeers.addElement(load.Holder)
+			r.addToCount(&r.report.RebuiltCopyCount, int(load.RebuiltCount))
+		}
 	}
 	settings := r.admin.GetSettings()
 	maxHoldDuration := settings.GetEpoch() + protocol.GracePeriod
 	window, windowCount := recordWindow{}, 0
-	for page, err := range r.admin.listRecords(ctx, group, protocol.ListRecords{OmitDetails: true, MaxHoldDuration: maxHoldDuration}) {
+	query := protocol.ListRecords{OmitDetails: true, MaxHoldDuration: maxHoldDuration, IncludesParity: true, ExcludedHolders: r.silentPeers}
+	for page, err := range r.admin.listRecords(ctx, group, query) {
 		if err != nil {
 			return err
 		}
 		if page.IsRecovering() {
 			r.incompleteGroups.addElement(group)
 		}
-		documentCount := 0
+		var documentCount, parityCount int
 		for index := range page.Records {
 			record := &page.Records[index]
-			documentCount += countIf(!sealing.IsBucketMarker(record.Label.Object))
+			documentCount += countIf(!sealing.IsBucketMarker(record.Label.Object) && !record.Label.Object.IsParity())
+			parityCount += countIf(record.Label.Object.IsParity())
 			r.sampleRecord(record)
 			r.addRecord(window, group, record, page.IsRecovering(), settings.Rotation == RotationOn && isRecordOverdue(page, index, status.Time, maxHoldDuration))
 		}
-		r.addChecked(documentCount, 0)
+		r.addToCount(&r.report.CheckedCount, documentCount)
+		r.addToCount(&r.report.CheckedParityCount, parityCount)
 		if windowCount += len(page.Records); windowCount >= recordWindowCount || !page.HasMore {
 			if err := r.checkWindow(ctx, group, window); err != nil {
 				return err
@@ -121,6 +132,7 @@ func (r *audit) addKeptFindings() {
 func (r *audit) addRecord(window recordWindow, group protocol.GroupID, record *protocol.Record, isRecovering, isOverdue bool) {
 	holder, ref := record.GetHolder(), record.Label.GetRef()
 	switch {
+	case record.Damage == protocol.CodeUnrecovered && ref.Object.IsParity(): // The recovery has not found it, and the leader replaces it.
 	case record.Damage == protocol.CodeCorrupt:
 		r.addFindings(FindingCorrupt, group, holder, ref)
 	case record.Damage == protocol.CodeUnrecovered && isRecovering:
@@ -129,10 +141,13 @@ func (r *audit) addRecord(window recordWindow, group protocol.GroupID, record *p
 		r.addFindings(FindingMissing, group, holder, ref)
 	default:
 		if window[holder] == nil {
-			window[holder] = &expectedCopies{isOverwritten: map[protocol.CopyRef]bool{}, isMarkedMissing: map[protocol.CopyRef]bool{}}
+			window[holder] = &expectedCopies{isOverwritten: map[protocol.CopyRef]bool{}, isMarkedMissing: map[protocol.CopyRef]bool{}, isUndecodable: map[protocol.CopyRef]bool{}}
 		}
 		expected := window[holder]
 		expected.all = append(expected.all, ref)
+		if !record.IsDecodable && r.isInitiallyUnreachable(holder) {
+			expected.isUndecodable[ref] = true
+		}
 		if isOverdue && record.Damage == protocol.CodeOK {
 			expected.overdue = append(expected.overdue, ref)
 			expected.isOverwritten[ref] = isOverwrittenOnHolder(record)
@@ -142,10 +157,16 @@ func (r *audit) addRecord(window recordWindow, group protocol.GroupID, record *p
 	}
 }
 
-// isRecordOverdue requires a page that was listed with maxHoldDuration.
+func (r *audit) isInitiallyUnreachable(peer protocol.PeerID) bool {
+	_, isDown := r.initiallyDownPeers[peer]
+	return isDown || containsID(r.silentPeers, peer)
+}
+
+// isRecordOverdue requires a page that was listed with maxHoldDuration. Parity waits for documents, so it is never overdue.
 func isRecordOverdue(page *protocol.RecordPage, index int, leaderTime protocol.Timestamp, maxHoldDuration time.Duration) bool {
 	_, isMeasuredOverdue := slices.BinarySearch(page.OverdueIndexes, index)
-	return isMeasuredOverdue || leaderTime.Sub(page.Records[index].HeldSince) > maxHoldDuration
+	record := &page.Records[index]
+	return !record.Label.Object.IsParity() && (isMeasuredOverdue || leaderTime.Sub(record.HeldSince) > maxHoldDuration)
 }
 
 // isOverwrittenOnHolder reports whether an overwrite has restarted the holder's measurement of the hold duration, but not the record's.
@@ -173,10 +194,10 @@ func (r *audit) checkWindow(ctx context.Context, group protocol.GroupID, window 
 		// A holder that was down before the listing has handed nothing off since, so its records need no second read.
 		wasRetired, wasDown := r.initiallyDownPeers[holder]
 		if !wasDown || wasRetired != r.admin.isRetiredPeer(holder) {
-			return r.followAbsentCopies(ctx, group, holder, probe, maxFollowCount)
+			return r.followAbsentCopies(ctx, group, holder, probe, expected.isUndecodable, maxFollowCount)
 		}
 		for _, ref := range probe.unanswered {
-			r.addFindings(classifyUnansweredCopy(wasRetired, expected.isMarkedMissing[ref]), group, holder, ref)
+			r.addUnansweredCopy(classifyUnansweredCopy(wasRetired, expected.isMarkedMissing[ref]), group, holder, ref, !expected.isUndecodable[ref])
 		}
 		return nil
 	})
@@ -196,7 +217,7 @@ func classifyUnansweredCopy(isHolderRetired, isMarkedMissing bool) FindingKind {
 // A copy that is still current was current throughout, because no copy becomes current twice, and so it is missing or corrupt.
 // For the others it checks the copy that replaced them.
 func (r *audit) followAbsentCopies(
-	ctx context.Context, group protocol.GroupID, holder protocol.PeerID, probe copyProbe, remainingFollowCount int,
+	ctx context.Context, group protocol.GroupID, holder protocol.PeerID, probe copyProbe, isUndecodable map[protocol.CopyRef]bool, remainingFollowCount int,
 ) error {
 	absent := slices.Concat(probe.absent, probe.unanswered)
 	isRetired := r.admin.isRetiredPeer(holder) // A record proves a loss only if it is read after the retirement.
@@ -213,7 +234,8 @@ func (r *audit) followAbsentCopies(
 		switch {
 		case record == nil:
 		case record.Label.Transfer == absent[index].Transfer && index >= len(probe.absent):
-			r.addFindings(classifyUnansweredCopy(isRetired, record.Damage == protocol.CodeMissing), group, holder, absent[index])
+			isDecodable := record.IsDecodable && !isUndecodable[absent[index]] // Only the listing has excluded the silent peers.
+			r.addUnansweredCopy(classifyUnansweredCopy(isRetired, record.Damage == protocol.CodeMissing), group, holder, absent[index], isDecodable)
 		case record.Label.Transfer == absent[index].Transfer && slices.Contains(probe.corrupt, absent[index]):
 			r.addFindings(FindingCorrupt, group, holder, absent[index])
 		case record.Label.Transfer == absent[index].Transfer:
@@ -224,7 +246,7 @@ func (r *audit) followAbsentCopies(
 	}
 	for successor, copies := range successors {
 		probe := r.probeCopies(ctx, successor, copies)
-		if err := r.followAbsentCopies(ctx, group, successor, probe, remainingFollowCount-1); err != nil {
+		if err := r.followAbsentCopies(ctx, group, successor, probe, nil, remainingFollowCount-1); err != nil {
 			return err
 		}
 	}

@@ -13,32 +13,38 @@ const (
 	FindingCorrupt     FindingKind = "corrupt"      // The recognized holder reported that the copy fails verification.
 	FindingDuplicate   FindingKind = "duplicate"    // A copy that is neither current nor pending outlasted the recheck.
 	FindingOverdue     FindingKind = "overdue"      // A reachable holder has kept the object past epoch + 60 s while rotation is on.
-	FindingStranded    FindingKind = "stranded"     // The recognized holder did not reply, or its disk failed a read.
-	FindingLost        FindingKind = "lost"         // The recognized holder was revoked or has left.
+	FindingStranded    FindingKind = "stranded"     // The recognized holder did not reply, or its disk failed a read, and parity cannot decode the document.
+	FindingLost        FindingKind = "lost"         // The recognized holder was revoked or has left, and parity cannot decode the document.
 	FindingUndecided   FindingKind = "undecided"    // The copy's group has no status for it, as during a recovery.
 	FindingWrongStripe FindingKind = "wrong_stripe" // The document decodes from its stripe to a wrong digest.
 )
 
 // Finding is one copy that an audit reports.
 type Finding struct {
-	Kind     FindingKind         `json:"kind"`
-	Object   protocol.ObjectID   `json:"object_id"`
-	Group    protocol.GroupID    `json:"group"`
-	Peer     protocol.PeerID     `json:"peer"`
-	Transfer protocol.TransferID `json:"transfer_id"`
-	Name     string              `json:"name,omitempty"` // Empty if the object has no readable record.
+	Kind       FindingKind         `json:"kind"`
+	Object     protocol.ObjectID   `json:"object_id"`
+	Group      protocol.GroupID    `json:"group"`
+	Peer       protocol.PeerID     `json:"peer"`
+	Transfer   protocol.TransferID `json:"transfer_id"`
+	ObjectKind protocol.ObjectKind `json:"object_kind"`
+	Name       string              `json:"name,omitempty"` // Empty if the object has no readable record.
 }
 
 // AuditReport is the result of an audit or of one shard.
 type AuditReport struct {
-	CheckedCount         int64              `json:"checked_count"`      // Custody records of documents.
-	CheckedCopyCount     int64              `json:"checked_copy_count"` // Copies found on disks.
-	MissingCount         int64              `json:"missing_count"`
-	CorruptCount         int64              `json:"corrupt_count"`
-	DuplicateCount       int64              `json:"duplicate_count"`
-	OverdueCount         int64              `json:"overdue_count"`
-	StrandedCount        int64              `json:"stranded_count"`
-	LostCount            int64              `json:"lost_count"`
+	CheckedCount       int64 `json:"checked_count"`        // Custody records of documents.
+	CheckedCopyCount   int64 `json:"checked_copy_count"`   // Copies of documents found on disks.
+	CheckedParityCount int64 `json:"checked_parity_count"` // Custody records of parity objects.
+	MissingCount       int64 `json:"missing_count"`
+	CorruptCount       int64 `json:"corrupt_count"`
+	DuplicateCount     int64 `json:"duplicate_count"`
+	OverdueCount       int64 `json:"overdue_count"`
+	StrandedCount      int64 `json:"stranded_count"`
+	LostCount          int64 `json:"lost_count"`
+	DecodableCount     int64 `json:"decodable_count"` // Documents that would be stranded or lost without parity.
+	// RebuiltCopyCount counts the former copies of rebuilt documents whose wipe UnsafePeers have not confirmed.
+	RebuiltCopyCount     int64              `json:"rebuilt_copy_count"`
+	UnsafePeers          []protocol.PeerID  `json:"unsafe_peers,omitempty" table:"-"`
 	UndecidedCount       int64              `json:"undecided_count"`
 	DecodedCount         int64              `json:"decoded_count"`   // Sampled documents that parity has reproduced.
 	UndecodedCount       int64              `json:"undecoded_count"` // Sampled documents for which too few shards have answered.

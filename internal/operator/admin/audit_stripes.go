@@ -59,7 +59,7 @@ func (r *audit) decodeDocument(ctx context.Context, reader *client.Client, label
 	for range maxDecodingCount {
 		switch client.GetCode(reader.VerifyParity(ctx, label.Object)) {
 		case client.CodeOK:
-			r.incrementCount(&r.report.DecodedCount)
+			r.addToCount(&r.report.DecodedCount, 1)
 			return
 		case client.CodeCorrupt:
 			r.addFindings(FindingWrongStripe, label.Object.GetGroup(r.admin.GetArchive().GroupCount), 0, label.GetRef())
@@ -68,11 +68,5 @@ func (r *audit) decodeDocument(ctx context.Context, reader *client.Client, label
 			return
 		}
 	}
-	r.incrementCount(&r.report.UndecodedCount)
-}
-
-func (r *audit) incrementCount(count *int64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	*count++
+	r.addToCount(&r.report.UndecodedCount, 1)
 }

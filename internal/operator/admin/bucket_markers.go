@@ -35,12 +35,12 @@ func (m MarkerEpochs) CountHandoffsSince(earlier MarkerEpochs) (handoffCount uin
 
 // sweepDocuments is sweepPeerUse without the bucket markers in its object counts.
 // It reads the markers at the start of the sweep, when their group is asked too, so that both answers describe the same moment.
-func (a *Admin) sweepDocuments(ctx context.Context) (*groupSweep, MarkerEpochs, error) {
+func (a *Admin) sweepDocuments(ctx context.Context, excluded []protocol.PeerID) (*groupSweep, MarkerEpochs, error) {
 	maxHoldDuration := a.GetSettings().GetEpoch() + protocol.GracePeriod
 	var pages []*protocol.RecordPage
 	var reader sync.WaitGroup
-	reader.Go(func() { pages = a.readMarkerPages(ctx, maxHoldDuration) })
-	sweep, err := a.sweepPeerUse(ctx)
+	reader.Go(func() { pages = a.readMarkerPages(ctx, maxHoldDuration, excluded) })
+	sweep, err := a.sweepGroups(ctx, protocol.GetGroupStatus{IncludeHolders: true, IncludeTransfers: true, ExcludedHolders: excluded})
 	reader.Wait()
 	epochs := MarkerEpochs{}
 	if err != nil || !sweep.groups[markerGroup].HasMajority {
@@ -58,9 +58,9 @@ func (a *Admin) sweepDocuments(ctx context.Context) (*groupSweep, MarkerEpochs, 
 }
 
 // readMarkerPages returns pages that have only markers. After a failure it returns those that it has, and the other markers count as documents.
-func (a *Admin) readMarkerPages(ctx context.Context, maxHoldDuration time.Duration) (pages []*protocol.RecordPage) {
+func (a *Admin) readMarkerPages(ctx context.Context, maxHoldDuration time.Duration, excluded []protocol.PeerID) (pages []*protocol.RecordPage) {
 	// A shallow page has one directory for each bucket in place of its documents, so it is small enough for a slow link.
-	for page, err := range a.listRecords(ctx, markerGroup, protocol.ListRecords{Shallow: true, OmitDetails: true, MaxHoldDuration: maxHoldDuration}) {
+	for page, err := range a.listRecords(ctx, markerGroup, protocol.ListRecords{Shallow: true, OmitDetails: true, MaxHoldDuration: maxHoldDuration, ExcludedHolders: excluded}) {
 		if err != nil {
 			break
 		}
@@ -87,7 +87,10 @@ func (s *groupSweep) subtractRecord(record *protocol.Record, group Group, isOver
 	decrementCounts(isOverdue, &s.totals.OverdueCount, &load.overdueCount)
 	decrementCounts(isOverdue && !isDamaged && !isOverwrittenOnHolder(record), &load.unchangedOverdueCount)
 	decrementCounts(isDamaged, &s.totals.DamagedCount, &load.damagedCount)
-	decrementCounts(isDamaged && !group.IsRecovering, &load.lostCount)
+	decrementCounts(isDamaged && !group.IsRecovering && !record.IsDecodable, &load.lostCount)
+	decrementCounts(isDamaged && record.IsDecodable, &load.decodableDamagedCount)
+	decrementCounts(record.IsDecodable, &load.decodableCount)
+	decrementCounts(!record.IsProtected, &s.totals.UnprotectedCount)
 	s.loads[record.GetHolder()] = load
 }
 

@@ -19,13 +19,17 @@ const (
 
 // getShortestEpoch returns the shortest epoch that the uplinks of the peers that answered can carry, or 0 if too few are measured.
 // A link that has never limited its peer counts as at least the mean of the others.
-func (s *Survey) getShortestEpoch() time.Duration {
-	var byteCount, measuredRate, measuredCount int64
+// addedParityShare is the parity to assume beside the recorded one, relative to the documents.
+func (s *Survey) getShortestEpoch(addedParityShare float64) time.Duration {
+	var measuredRate, measuredCount int64
+	var byteCount float64
+	// An explicit parity_epoch would not follow a new epoch, so the result is then an approximation.
+	parityWeight := float64(s.Status.Epoch) / float64(max(s.Status.ParityEpoch, s.Status.Epoch, 1))
 	var lowerBounds []int64
 	for index := range s.Peers {
 		peer := &s.Peers[index]
 		if peer.IsReachable {
-			byteCount += peer.ByteCount
+			byteCount += float64(peer.ByteCount) + parityWeight*(float64(peer.ParityByteCount)+addedParityShare*float64(peer.ByteCount))
 		}
 		switch {
 		case !peer.isUsable():
@@ -42,7 +46,7 @@ func (s *Survey) getShortestEpoch() time.Duration {
 	for _, lowerBound := range lowerBounds {
 		totalRate += max(lowerBound, measuredRate/measuredCount)
 	}
-	return time.Duration(math.Ceil(8*float64(byteCount)/(sustainableUplinkShare*float64(totalRate)))) * time.Second
+	return time.Duration(math.Ceil(8*byteCount/(sustainableUplinkShare*float64(totalRate)))) * time.Second
 }
 
 // FindShortEpoch returns the zero Finding unless the epoch is shorter than the uplinks can carry.
@@ -58,19 +62,25 @@ func (s *Status) FindShortEpoch() health.Finding {
 
 func findShortEpoch(s *Survey) health.Finding { return s.Status.FindShortEpoch() }
 
-func findFullStorage(s *Survey) health.Finding {
-	var usedBytes, availableBytes float64
+// measureStorage returns the size of the documents on the usable peers, and their storage. Parity yields its space, which therefore counts as free.
+func (s *Survey) measureStorage() (usedBytes, storage float64) {
 	for index := range s.Peers {
 		if peer := &s.Peers[index]; peer.isUsable() {
-			usedBytes, availableBytes = usedBytes+float64(peer.ByteCount), availableBytes+float64(peer.availableByteCount)
+			usedBytes += float64(peer.ByteCount)
+			storage += float64(peer.ByteCount) + float64(peer.ParityByteCount) + float64(peer.availableByteCount)
 		}
 	}
-	if usedBytes <= maxStorageShare*(usedBytes+availableBytes) {
+	return usedBytes, storage
+}
+
+func findFullStorage(s *Survey) health.Finding {
+	usedBytes, storage := s.measureStorage()
+	if usedBytes <= maxStorageShare*storage {
 		return health.Finding{}
 	}
 	return health.NewFinding(health.LevelWarning, "storage_nearly_full",
 		"the peers' storage is %.0f%% full, with %s free; stores are refused from %.0f%%, because rotation and evacuation need the rest",
-		100*usedBytes/(usedBytes+availableBytes), units.Size(availableBytes), 100*placement.MaxStoredShare).
+		100*usedBytes/storage, units.Size(storage-usedBytes), 100*placement.MaxStoredShare).
 		WithNextStep("add peers, have volunteers raise --max-storage, or delete documents")
 }
 

@@ -27,7 +27,7 @@ func TestShortestEpochNeedsAMeasuredMajority(t *testing.T) {
 	measured := unmeasured
 	measured.UplinkBitsPerSecond, measured.isUplinkMeasured = 8000, true
 	for expected, peers := range map[time.Duration][]Peer{0: {measured, unmeasured}, 10 * time.Second: {measured, measured, unmeasured}} {
-		if actual := (&Survey{Peers: peers}).getShortestEpoch(); actual != expected {
+		if actual := (&Survey{Peers: peers}).getShortestEpoch(0); actual != expected {
 			t.Errorf("the shortest epoch of %d peers is %s, expected %s", len(peers), actual, expected)
 		}
 	}

@@ -41,7 +41,7 @@ type Evacuation struct {
 func (e *Evacuation) checkCompleteness() error {
 	var causes []string
 	if len(e.RevokedPeers) > 0 {
-		causes = append(causes, fmt.Sprintf("the revoked peers %v report nothing, and have %d recorded documents, which 'custody salvage ID' moves", e.RevokedPeers, e.CopyCount))
+		causes = append(causes, fmt.Sprintf("the revoked peers %v report nothing, and have %d recorded copies, which 'custody salvage ID' moves, or wipes if they were rebuilt elsewhere", e.RevokedPeers, e.CopyCount))
 	}
 	if e.ExpiredPeerCount > 0 {
 		causes = append(causes, fmt.Sprintf("the failure domain of %d long-absent peers has expired, and their disks may have obsolete copies or a custody log: "+
@@ -154,15 +154,15 @@ func (p *evacuationPoller) describeProgress(statuses map[protocol.PeerID]*protoc
 		// The directory may lack a peer that has joined on the other side of a split.
 		unlocated := slices.DeleteFunc(slices.Collect(maps.Keys(p.sweep.loads)), func(id protocol.PeerID) bool { return p.admin.getPeerRecord(id).Domain != "" })
 		holders = p.sweep.selectExpiredHolders(unlocated, p.scope.Domain)
-		progress.ExpiredPeerCount = countMatches(peers.expired, func(id *protocol.PeerID) bool { return p.sweep.loads[*id].getCopyCount() == 0 })
+		progress.ExpiredPeerCount = countMatches(peers.expired, func(id *protocol.PeerID) bool { return p.sweep.loads[*id].getDiskCopyCount() == 0 })
 		progress.UncheckedGroupCount = p.sweep.totals.GroupsWithoutMajority + p.sweep.totals.RecoveringGroupCount*countIf(progress.ExpiredPeerCount > 0)
 	}
 	revoked := slices.DeleteFunc(peers.revoked, func(id protocol.PeerID) bool {
-		return p.sweep.loads[id].getCopyCount() == 0 && !slices.Contains(p.scope.Peers, id) && !slices.Contains(tracked, id)
+		return p.sweep.loads[id].getDiskCopyCount() == 0 && !slices.Contains(p.scope.Peers, id) && !slices.Contains(tracked, id)
 	})
 	progress.Peers = sortIDs(slices.Concat(peers.active, revoked, holders))
 	for _, id := range subtractIDs(slices.Sorted(maps.Keys(p.sweep.loads)), progress.Peers) {
-		if p.sweep.loads[id].getCopyCount() > 0 && mayShareAddress(p.admin.getPeerRecord(id), p.scope.Domain) {
+		if p.sweep.loads[id].getDiskCopyCount() > 0 && mayShareAddress(p.admin.getPeerRecord(id), p.scope.Domain) {
 			progress.UnlocatedPeers = append(progress.UnlocatedPeers, id)
 		}
 	}
@@ -183,7 +183,7 @@ func (p *evacuationPoller) addRemainingPeer(progress *Evacuation, id protocol.Pe
 		return
 	}
 	progress.UnreachablePeerCount++
-	progress.CopyCount += int(p.sweep.loads[id].getCopyCount())
+	progress.CopyCount += int(p.sweep.loads[id].getDiskCopyCount())
 	p.admin.session.AccessTable(func(table *directory.Table) {
 		if progress.ReplicaCount += table.Routes.GetReplicaCount(id); table.Orders.IsRevoked(id) {
 			progress.RevokedPeers = append(progress.RevokedPeers, id)

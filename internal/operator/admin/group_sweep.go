@@ -31,6 +31,8 @@ type groupSweep struct {
 	loads       map[protocol.PeerID]holderLoad
 	transfers   []Transfer
 	leaderTimes []protocol.Timestamp
+
+	hasProtectedDocument bool
 }
 
 func (a *Admin) sweepGroups(ctx context.Context, query protocol.GetGroupStatus) (*groupSweep, error) {
@@ -74,6 +76,7 @@ func (s *groupSweep) addGroup(group Group, status *protocol.GroupStatus) {
 	totals.LongestHoldDurationSeconds = max(totals.LongestHoldDurationSeconds, group.LongestHoldDurationSeconds)
 	totals.DegradedGroupCount += countIf(group.IsDegraded)
 	totals.RecoveringGroupCount += countIf(status.Recovering)
+	s.addParity(status)
 	for _, load := range status.Holders {
 		s.loads[load.Holder] = s.loads[load.Holder].addGroupLoad(load, status.Recovering)
 	}
@@ -95,6 +98,19 @@ func (s *groupSweep) addGroup(group Group, status *protocol.GroupStatus) {
 	}
 }
 
+func (s *groupSweep) addParity(status *protocol.GroupStatus) {
+	totals, parity := &s.totals, &status.Parity
+	totals.UnprotectedCount += parity.UnprotectedCount
+	totals.StripeCount += parity.StripeCount
+	totals.DegradedStripeCount += parity.DegradedStripeCount
+	totals.ParityCount += parity.ObjectCount
+	totals.ParityByteCount += parity.ByteCount
+	totals.RebuiltCount += parity.RebuiltCount
+	if parity.UnprotectedCount < status.ObjectCount && (!s.hasProtectedDocument || parity.ToleratedLossCount < totals.ToleratedLossCount) {
+		s.hasProtectedDocument, totals.ToleratedLossCount = true, parity.ToleratedLossCount
+	}
+}
+
 // GetGroupStatus asks one group. With an error, the GroupStatus is nil and the Group still names the known witnesses.
 func (a *Admin) GetGroupStatus(ctx context.Context, id protocol.GroupID, query protocol.GetGroupStatus) (Group, *protocol.GroupStatus, error) {
 	status, err := callGroup[*protocol.GroupStatus](ctx, a, id, &query)
@@ -110,11 +126,18 @@ func (a *Admin) GetGroupStatus(ctx context.Context, id protocol.GroupID, query p
 	if err != nil {
 		return group, nil, err
 	}
+	if status.Format < protocol.FormatVersioned {
+		// Such a group has no parity, and its leader may be of a release that omits these counts.
+		status.Parity.UnprotectedCount = status.ObjectCount
+		for index := range status.Holders {
+			status.Holders[index].UndecodableCount = status.Holders[index].ObjectCount
+		}
+	}
 	group.Leader, group.HasMajority, group.Term = new(a.session.GetLeader(id)), true, status.Term
 	group.ReachableVoterCount, group.IsRecovering, group.leaderTime = status.ReachableVoterCount, status.Recovering, status.Time
 	group.ObjectCount, group.OverdueCount, group.PendingTransferCount = status.ObjectCount, status.OverdueCount, status.PendingTransferCount
 	group.hasKeptCopy, group.FormatVersion = len(status.KeptHolders) > 0, status.Format
-	group.disputeHolders = status.DisputeHolders
+	group.disputeHolders, group.parity = status.DisputeHolders, status.Parity
 	if status.ObjectCount > 0 {
 		group.LongestHoldDurationSeconds = max(status.Time.Sub(status.OldestHeldSince), 0).Seconds()
 	}

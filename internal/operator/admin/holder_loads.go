@@ -10,17 +10,28 @@ import (
 // holderLoad sums one holder's records over the groups that answered.
 type holderLoad struct {
 	objectCount, byteCount, overdueCount, damagedCount int64
-	// lostCount is damagedCount without the recovering groups, which may still find their copies.
+	// lostCount is damagedCount without the recovering groups, which may still find their copies, and without decodableDamagedCount.
 	lostCount int64
+	// These are the parts of objectCount and of damagedCount that parity decodes without this holder.
+	decodableCount, decodableDamagedCount int64
+	// objectCount and byteCount exclude parity.
+	parityCount, parityByteCount int64
 	// unchangedOverdueCount is the part of overdueCount that the holder's clock can refute. An overwrite restarts its measurement.
 	unchangedOverdueCount int64
 
 	keptCount     int64  // Copies that a recovery has kept. objectCount excludes them.
 	disputedCount int64  // Copies of stores that a restored group has lost. objectCount excludes them.
+	rebuiltCount  int64  // Former copies of documents that were rebuilt elsewhere. No record names them.
 	domain        string // As in protocol.HolderLoad.
 }
 
-func (h holderLoad) getCopyCount() int64 { return h.objectCount + h.keptCount + h.disputedCount }
+// getCopyCount returns the copies that some group relies on.
+func (h holderLoad) getCopyCount() int64 {
+	return h.objectCount + h.parityCount + h.keptCount + h.disputedCount
+}
+
+// getDiskCopyCount returns the copies that make the holder's disk unsafe, as far as the groups know.
+func (h holderLoad) getDiskCopyCount() int64 { return h.getCopyCount() + h.rebuiltCount }
 
 func (h holderLoad) addGroupLoad(load protocol.HolderLoad, isRecovering bool) holderLoad {
 	h.domain = cmp.Or(h.domain, load.Domain)
@@ -29,8 +40,13 @@ func (h holderLoad) addGroupLoad(load protocol.HolderLoad, isRecovering bool) ho
 	h.overdueCount += load.OverdueCount
 	h.unchangedOverdueCount += load.UnchangedOverdueCount
 	h.damagedCount += load.DamagedCount
+	h.decodableCount += load.ObjectCount - load.UndecodableCount
+	h.decodableDamagedCount += load.DecodableDamagedCount
+	h.parityCount += load.ParityCount
+	h.parityByteCount += load.ParityByteCount
+	h.rebuiltCount += load.RebuiltCount
 	if !isRecovering {
-		h.lostCount += load.DamagedCount
+		h.lostCount += load.DamagedCount - load.DecodableDamagedCount
 	}
 	return h
 }
@@ -46,12 +62,13 @@ func (s *Survey) getPeer(id protocol.PeerID) *Peer {
 	return &Peer{ID: id, State: StateUnreachable}
 }
 
-// addHolderLoads classifies each object as lost, stranded or neither.
+// addHolderLoads classifies each document as lost, stranded, decodable or none of those.
 func (s *Survey) addHolderLoads(loads map[protocol.PeerID]holderLoad) {
 	for id, load := range loads {
 		peer := s.getPeer(id)
 		peer.ObjectCount, peer.ByteCount = load.objectCount, load.byteCount
 		peer.OverdueCount, peer.DamagedCount, peer.LostCount = load.overdueCount, load.damagedCount, load.lostCount
+		peer.ParityCount, peer.ParityByteCount, peer.RebuiltCopyCount = load.parityCount, load.parityByteCount, load.rebuiltCount
 		if peer.deniesOverdue {
 			peer.OverdueCount -= min(load.unchangedOverdueCount, load.overdueCount)
 		}
@@ -63,14 +80,17 @@ func (s *Survey) addHolderLoads(loads map[protocol.PeerID]holderLoad) {
 		}
 		peer.OverdueCount = max(peer.OverdueCount, min(admittedCount, load.objectCount))
 		s.Status.OverdueCount += peer.OverdueCount - load.overdueCount
+		peer.DecodableCount = min(load.decodableCount, load.objectCount-load.lostCount)
+		dependentCount := load.objectCount - load.lostCount - peer.DecodableCount
 		switch {
 		case peer.IsReachable || peer.isUnpolled:
-			peer.StrandedCount = min(peer.unreadableCount, load.objectCount-load.lostCount)
+			peer.StrandedCount, peer.DecodableCount = min(peer.unreadableCount, dependentCount), load.decodableDamagedCount
 		case peer.State.IsRetired():
-			peer.LostCount = load.objectCount
+			peer.LostCount += dependentCount
 		default:
-			peer.StrandedCount = load.objectCount - load.lostCount
+			peer.StrandedCount = dependentCount
 		}
+		s.Status.DecodableCount += peer.DecodableCount
 		s.Status.LostCount += peer.LostCount
 		s.Status.StrandedCount += peer.StrandedCount
 	}

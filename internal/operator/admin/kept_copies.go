@@ -25,7 +25,8 @@ type RecordedCopy struct {
 	// Damage is empty or the name of a protocol.Code: that of CodeUnrecovered if a recovery found only the record or the label of the copy.
 	Damage string `json:"damage,omitempty"`
 
-	ref protocol.CopyRef
+	ref         protocol.CopyRef
+	isDecodable bool
 }
 
 // DescribeRecords decrypts the names of records.
@@ -38,7 +39,7 @@ func (a *Admin) DescribeRecords(records []protocol.Record) ([]RecordedCopy, erro
 	for index := range records {
 		record, label := &records[index], records[index].Label
 		copies[index] = RecordedCopy{
-			ID: fmt.Sprintf("%s.%d", label.Object, label.Version), Holder: record.GetHolder(), SealedSize: label.Size, ref: label.GetRef(),
+			ID: fmt.Sprintf("%s.%d", label.Object, label.Version), Holder: record.GetHolder(), SealedSize: label.Size, ref: label.GetRef(), isDecodable: record.IsDecodable,
 		}
 		if record.Damage != protocol.CodeOK {
 			copies[index].Damage = record.Damage.String()

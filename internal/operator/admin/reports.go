@@ -26,15 +26,24 @@ type Survey struct {
 
 // Status holds the totals of an archive. Object counts omit the groups without a majority.
 type Status struct {
-	Verdict                    health.Verdict         `json:"verdict" table:"-"`
-	IsPartial                  bool                   `json:"is_partial"` // A group is recovering or has no majority, so object counts are lower bounds.
-	ObjectCount                int64                  `json:"object_count"`
-	ByteCount                  int64                  `json:"byte_count" table:"size"`
-	HandoffCount               uint64                 `json:"handoff_count"` // Cumulative, per object. It includes bucket markers.
-	HandoffByteCount           uint64                 `json:"handoff_byte_count" table:"size"`
-	OverdueCount               int64                  `json:"overdue_count"`  // Past epoch + 60 s, whatever the cause.
-	StrandedCount              int64                  `json:"stranded_count"` // Not lost, but on a holder that did not reply.
-	LostCount                  int64                  `json:"lost_count"`     // On a retired holder, or recorded as damaged by a group that is not recovering.
+	Verdict          health.Verdict `json:"verdict" table:"-"`
+	IsPartial        bool           `json:"is_partial"` // A group is recovering or has no majority, so object counts are lower bounds.
+	ObjectCount      int64          `json:"object_count"`
+	ByteCount        int64          `json:"byte_count" table:"size"`
+	HandoffCount     uint64         `json:"handoff_count"` // Cumulative, per object. It includes bucket markers.
+	HandoffByteCount uint64         `json:"handoff_byte_count" table:"size"`
+	OverdueCount     int64          `json:"overdue_count"`     // Past epoch + 60 s, whatever the cause.
+	StrandedCount    int64          `json:"stranded_count"`    // Neither lost nor decodable, and on a holder that did not reply.
+	LostCount        int64          `json:"lost_count"`        // Not decodable, and on a retired holder or recorded as damaged by a group that is not recovering.
+	DecodableCount   int64          `json:"decodable_count"`   // They would be stranded or lost, but parity serves their reads.
+	UnprotectedCount int64          `json:"unprotected_count"` // In no stripe that has been complete. Without parity, that is every document.
+	// ToleratedLossCount is the number of further holders, whichever they are, whose loss leaves every protected document readable.
+	ToleratedLossCount         int                    `json:"tolerated_loss_count"`
+	StripeCount                int64                  `json:"stripe_count"`
+	DegradedStripeCount        int64                  `json:"degraded_stripe_count"` // Due for repair.
+	ParityCount                int64                  `json:"parity_count"`          // No other count of objects, bytes or handoffs includes parity.
+	ParityByteCount            int64                  `json:"parity_byte_count" table:"size"`
+	RebuiltCount               uint64                 `json:"rebuilt_count"` // Of documents. Cumulative.
 	DamagedCount               int64                  `json:"damaged_count"`
 	PendingTransferCount       int64                  `json:"pending_transfer_count"`
 	UnconfirmedWipeCount       int64                  `json:"unconfirmed_wipe_count"`
@@ -54,6 +63,16 @@ type Status struct {
 	Settings                                          // In effect at Time.
 	Time                       time.Time              `json:"time"`
 	Warnings                   []string               `json:"warnings,omitempty" table:"-"`
+}
+
+// UsesParity reports whether the archive is meant to protect its documents.
+func (s *Status) UsesParity() bool {
+	return s.Parity == ParityOn && s.FormatVersion >= protocol.FormatVersioned
+}
+
+// HasProtectedDocument reports whether ToleratedLossCount describes any document.
+func (s *Status) HasProtectedDocument() bool {
+	return s.UsesParity() && s.UnprotectedCount < s.ObjectCount
 }
 
 // Group describes one witness group. Without a majority, only ID, Witnesses and Outage are set.
@@ -79,6 +98,7 @@ type Group struct {
 	leaderTime     protocol.Timestamp
 	disputeHolders []protocol.PeerID
 	hasKeptCopy    bool
+	parity         protocol.ParityStatus
 }
 
 // Outage tells what would restore the majority of a group.
@@ -132,6 +152,11 @@ type Peer struct {
 	DamagedCount      int64                  `json:"damaged_count" table:"-"`
 	StrandedCount     int64                  `json:"stranded_count" table:"-"`
 	LostCount         int64                  `json:"lost_count" table:"-"`
+	DecodableCount    int64                  `json:"decodable_count" table:"-"`
+	ParityCount       int64                  `json:"parity_count"`
+	ParityByteCount   int64                  `json:"parity_byte_count" table:"-"`
+	// RebuiltCopyCount counts the documents that were rebuilt elsewhere, and whose former copies may still be on its disk.
+	RebuiltCopyCount  int64                  `json:"rebuilt_copy_count" table:"-"`
 	ReplicaCount      int                    `json:"seat_count"`
 	SoftwareVersion   string                 `json:"software_version"`
 	FormatVersion     protocol.FormatVersion `json:"format_version" table:"-"` // The newest that it supports.
@@ -142,12 +167,12 @@ type Peer struct {
 	reportBasis           ReportBasis
 	name                  string // From the local register. Set only for a peer in danger.
 	uptime                time.Duration
-	unreadableCount       int64 // As in protocol.HolderCounters.
-	hasExpiredCertificate bool  // The peer has presented one.
-	deniesOverdue         bool  // See Settings.deniesOverdue.
-	minOverdueCount       int64 // See Settings.countAdmittedOverdue.
-	blockedOverdueCount   int64 // See Settings.countBlockedOverdue.
-	reportedCopyCount     int64
+	unreadableCount       int64  // As in protocol.HolderCounters.
+	hasExpiredCertificate bool   // The peer has presented one.
+	deniesOverdue         bool   // See Settings.deniesOverdue.
+	minOverdueCount       int64  // See Settings.countAdmittedOverdue.
+	blockedOverdueCount   int64  // See Settings.countBlockedOverdue.
+	reportedCopyCount     int64  // Of documents.
 	sentCount             uint64 // Copies handed off during uptime.
 	isReportOutdated      bool   // It has reported an empty disk, but may have accepted objects since.
 	isUnpolled            bool

@@ -21,10 +21,13 @@ type RevocationPreview struct {
 
 // heldCopies describes the copies that the groups record on one peer. Bucket markers are no documents, and are omitted.
 type heldCopies struct {
-	DocumentCount int64          `json:"document_count"`
-	KeptCopyCount int64          `json:"kept_copy_count"` // Includes the disputed copies, which KeptCopies omits because no group has their names.
-	Documents     []RecordedCopy `json:"documents"`
-	KeptCopies    []RecordedCopy `json:"kept_copies"`
+	DocumentCount  int64 `json:"document_count"`  // Those that parity cannot decode without all previewed peers, as has Documents.
+	DecodableCount int64 `json:"decodable_count"` // The other documents, which would be rebuilt.
+	// RebuiltCopyCount counts the former copies of rebuilt documents. The archive does not need them, but they make the disk unsafe.
+	RebuiltCopyCount int64          `json:"rebuilt_copy_count"`
+	KeptCopyCount    int64          `json:"kept_copy_count"` // Includes the disputed copies, which KeptCopies omits because no group has their names.
+	Documents        []RecordedCopy `json:"documents"`
+	KeptCopies       []RecordedCopy `json:"kept_copies"`
 }
 
 // PreviewDetail selects how much PreviewRevocations reads.
@@ -73,6 +76,7 @@ func (a *Admin) PreviewRevocations(ctx context.Context, ids []protocol.PeerID, d
 func (h heldCopies) addCopies(other heldCopies) heldCopies {
 	return heldCopies{
 		DocumentCount: h.DocumentCount + other.DocumentCount, KeptCopyCount: h.KeptCopyCount + other.KeptCopyCount,
+		DecodableCount: h.DecodableCount + other.DecodableCount, RebuiltCopyCount: h.RebuiltCopyCount + other.RebuiltCopyCount,
 		Documents: append(h.Documents, other.Documents...), KeptCopies: append(h.KeptCopies, other.KeptCopies...),
 	}
 }
@@ -83,11 +87,30 @@ func sortByName(copies []RecordedCopy) []RecordedCopy {
 	return append([]RecordedCopy{}, copies...)
 }
 
+// getStatusWithout returns the status of a group as if the sorted holders were missing, and those of them that the group records.
+// It names only the latter to the group, because holders can have millions of IDs.
+func (a *Admin) getStatusWithout(ctx context.Context, group protocol.GroupID, holders []protocol.PeerID) (*protocol.GroupStatus, []protocol.PeerID, error) {
+	query := protocol.GetGroupStatus{IncludeHolders: true}
+	_, status, err := a.GetGroupStatus(ctx, group, query)
+	if err != nil || status.Parity.StripeCount == 0 {
+		return status, nil, err
+	}
+	for _, load := range status.Holders {
+		if containsID(holders, load.Holder) {
+			query.ExcludedHolders = append(query.ExcludedHolders, load.Holder)
+		}
+	}
+	if len(query.ExcludedHolders) > 1 { // The load of one holder already assumes its own absence.
+		_, status, err = a.GetGroupStatus(ctx, group, query)
+	}
+	return status, query.ExcludedHolders, err
+}
+
 // findHeldCopies returns the copies that one group records on the sorted holders.
 func (a *Admin) findHeldCopies(
 	ctx context.Context, group protocol.GroupID, holders []protocol.PeerID, detail PreviewDetail,
 ) (heldByPeer map[protocol.PeerID]*heldCopies, isComplete bool, err error) {
-	_, status, err := a.GetGroupStatus(ctx, group, protocol.GetGroupStatus{IncludeHolders: true})
+	status, excluded, err := a.getStatusWithout(ctx, group, holders)
 	if err != nil {
 		return nil, false, err
 	}
@@ -98,16 +121,20 @@ func (a *Admin) findHeldCopies(
 	}
 	isSelected := func(holder protocol.PeerID) bool { return containsID(holders, holder) }
 	loads := slices.DeleteFunc(status.Holders, func(load protocol.HolderLoad) bool { return !isSelected(load.Holder) })
+	for _, load := range loads {
+		getHeldCopies(load.Holder).RebuiltCopyCount = load.RebuiltCount
+	}
 	var current, kept []RecordedCopy
 	switch {
 	case detail == PreviewCounts && group != markerGroup: // The loads of markerGroup include its markers, so only its records tell.
 		for _, load := range loads {
-			getHeldCopies(load.Holder).DocumentCount = load.ObjectCount
+			held := getHeldCopies(load.Holder)
+			held.DocumentCount, held.DecodableCount = load.UndecodableCount, load.ObjectCount-load.UndecodableCount
 		}
 	case len(loads) == 1:
-		current, err = a.listRecordedCopies(ctx, group, protocol.ListRecords{Holder: loads[0].Holder}, isSelected)
+		current, err = a.listRecordedCopies(ctx, group, protocol.ListRecords{Holder: loads[0].Holder, ExcludedHolders: excluded}, isSelected)
 	case len(loads) > 1:
-		current, err = a.listRecordedCopies(ctx, group, protocol.ListRecords{}, isSelected)
+		current, err = a.listRecordedCopies(ctx, group, protocol.ListRecords{ExcludedHolders: excluded}, isSelected)
 	}
 	if err == nil && slices.ContainsFunc(status.KeptHolders, isSelected) {
 		kept, err = a.listRecordedCopies(ctx, group, protocol.ListRecords{ListsKept: true}, isSelected)
@@ -115,7 +142,11 @@ func (a *Admin) findHeldCopies(
 	isMarker := func(recorded RecordedCopy) bool { return sealing.IsBucketMarker(recorded.ref.Object) }
 	for _, recorded := range slices.DeleteFunc(current, isMarker) {
 		held := getHeldCopies(recorded.Holder)
-		held.DocumentCount, held.Documents = held.DocumentCount+1, append(held.Documents, recorded)
+		if recorded.isDecodable {
+			held.DecodableCount++
+		} else {
+			held.DocumentCount, held.Documents = held.DocumentCount+1, append(held.Documents, recorded)
+		}
 	}
 	for _, recorded := range slices.DeleteFunc(kept, isMarker) {
 		held := getHeldCopies(recorded.Holder)

@@ -50,7 +50,7 @@ func (p *Parity) Set(text string) error {
 // Type implements pflag.Value.
 func (*Parity) Type() string { return "on|off" }
 
-// DefaultDuration, in a change of ParityEpoch or RebuildDelay, makes that setting follow the epoch again.
+// DefaultDuration makes ParityEpoch or RebuildDelay follow the epoch again, if a change has it.
 const DefaultDuration profile.Duration = -1
 
 // Settings holds the parameters that the administrator may change.

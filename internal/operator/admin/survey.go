@@ -56,15 +56,22 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 	var groups *groupSweep
 	var markerEpochs MarkerEpochs
 	var peers []Peer
-	err = concurrency.RunTasks(ctx,
-		func(ctx context.Context) (err error) {
-			groups, markerEpochs, err = a.sweepDocuments(ctx)
-			return err
-		},
-		func(ctx context.Context) (err error) {
-			peers, err = a.pollPeers(ctx, a.ListKnownPeers(), pollPeriod, absentPeerTimeout)
-			return err
-		})
+	sweepGroups := func(ctx context.Context, excluded []protocol.PeerID) (err error) {
+		groups, markerEpochs, err = a.sweepDocuments(ctx, excluded)
+		return err
+	}
+	pollPeers := func(ctx context.Context) (err error) {
+		peers, err = a.pollPeers(ctx, a.ListKnownPeers(), pollPeriod, absentPeerTimeout)
+		return err
+	}
+	if a.usesParity() {
+		// What can be decoded depends on all unreachable holders together, and a leader needs minutes to notice them by itself.
+		if err = pollPeers(ctx); err == nil {
+			err = sweepGroups(ctx, listSilentPeers(peers))
+		}
+	} else {
+		err = concurrency.RunTasks(ctx, func(ctx context.Context) error { return sweepGroups(ctx, nil) }, pollPeers)
+	}
 	if err == nil {
 		err = a.repeatOutdatedPolls(ctx, peers, absentPeerTimeout)
 	}
@@ -87,9 +94,23 @@ func (a *Admin) runSurvey(ctx context.Context, pollPeriod time.Duration) (*Surve
 	})
 	survey.markOutdatedPeers(readTable(a, getTargetFormat))
 	a.addNamesOfPeersInDanger(survey)
-	survey.Status.ShortestEpochSeconds = int64(survey.getShortestEpoch().Seconds())
+	survey.Status.ShortestEpochSeconds = int64(survey.getShortestEpoch(0).Seconds())
 	survey.AddVerdict()
 	return survey, nil
+}
+
+func (a *Admin) usesParity() bool {
+	return readTable(a, func(table *directory.Table) bool { return table.Orders.GetSettings().UsesParity() })
+}
+
+// listSilentPeers returns the peers that have not answered a poll, without those that each leader's directory excludes anyway.
+func listSilentPeers(peers []Peer) (ids []protocol.PeerID) {
+	for index := range peers {
+		if peer := &peers[index]; !peer.IsReachable && !peer.isUnpolled && !peer.State.IsRetired() && peer.AbsentSince.IsZero() {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return ids
 }
 
 // IsReportCurrent reports whether the local directory shows no return to service since a peer's report.
@@ -260,7 +281,7 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentP
 			peer.uptime, peer.sentCount = cmp.Or(status.Time, protocol.NewTimestamp(time.Now())).Sub(status.StartedAt), status.Holder.SentCount
 			peer.deniesOverdue, peer.unreadableCount = a.GetSettings().deniesOverdue(status), int64(status.Holder.UnreadableCount)
 			peer.minOverdueCount = a.GetSettings().countAdmittedOverdue(status, peer.uptime)
-			peer.blockedOverdueCount, peer.reportedCopyCount = a.GetSettings().countBlockedOverdue(status, peer.uptime), int64(status.Holder.CopyCount)
+			peer.blockedOverdueCount, peer.reportedCopyCount = a.GetSettings().countBlockedOverdue(status, peer.uptime), int64(status.Holder.CopyCount-status.Holder.ParityCount)
 			if peer.HasReportedDanger && status.StateSince != 0 {
 				peer.DangerSince = status.StateSince.GetTime()
 			}

@@ -24,6 +24,8 @@ type Upgrade struct {
 	OutdatedPeers []Peer `json:"outdated_peers"`
 	// PendingGroupCount counts the groups that have not confirmed FormatVersion.
 	PendingGroupCount int `json:"pending_group_count"`
+	// ParityShortages says why the parity that starts with FormatVersion would not fit. It is empty if it fits, is off or has started.
+	ParityShortages []string `json:"parity_shortages"`
 
 	// KeepsWitnessCount keeps the groups of five witnesses from growing. An earlier release has not recorded whether 'init' chose that number.
 	KeepsWitnessCount bool `json:"-"`
@@ -42,7 +44,9 @@ func (a *Admin) PlanUpgrade(ctx context.Context) (*Upgrade, error) {
 	if err := survey.Status.FormatVersion.CheckSupport(); err != nil {
 		return nil, err
 	}
-	return survey.planUpgrade(), nil
+	upgrade := survey.planUpgrade()
+	upgrade.ParityShortages = survey.listParityShortages()
+	return upgrade, nil
 }
 
 func (s *Survey) planUpgrade() *Upgrade {

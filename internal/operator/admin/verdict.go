@@ -23,11 +23,14 @@ var verdictRules = append([]verdictRule{
 	findLostGroups,
 	findUnavailableGroups,
 	findDisputedGroups,
+	findDocumentsAwaitingConsent,
 	findLostDocuments,
 	findAlertedPeers,
 	findRecoveringGroups,
 	findEvacuations,
 	findStrandedDocuments,
+	findParityObstacle,
+	findLowTolerance,
 	findPausedRotation,
 	findShortEpoch,
 	findFullStorage,
@@ -61,7 +64,7 @@ func (s *Survey) deriveVerdict() health.Verdict {
 	for _, rule := range verdictRules {
 		findings = append(findings, rule(s))
 	}
-	return health.NewVerdict("the archive is healthy: every group and holder answers, and no document is known to be lost", findings)
+	return health.NewVerdict(s.describeHealth(), findings)
 }
 
 // ReviseVerdict returns the verdict without the reports of an empty disk that the peers in isOutdated have made. It does not modify s.
@@ -176,7 +179,8 @@ func findUnavailableGroups(s *Survey) health.Finding {
 func findBlockedEvacuations(s *Survey) health.Finding {
 	count := countMatches(s.Peers, func(peer *Peer) bool {
 		// A drain order replaces the state, but not the danger.
-		return (peer.State == StateDanger || peer.IsAlerted || peer.HasReportedDanger) && !peer.IsReachable && peer.StrandedCount > 0
+		return (peer.State == StateDanger || peer.IsAlerted || peer.HasReportedDanger) && !peer.IsReachable && !peer.State.IsRetired() &&
+			peer.StrandedCount+peer.DecodableCount+peer.RebuiltCopyCount > 0
 	})
 	return reportCount(count, "unreachable peer", health.LevelFailed, "evacuation_blocked",
 		"documents remain on %s in danger",
@@ -199,7 +203,7 @@ func findDisputedGroups(s *Survey) health.Finding {
 
 func findLostDocuments(s *Survey) health.Finding {
 	return reportCount(s.Status.LostCount, "document", health.LevelFailed, "documents_lost",
-		"%s lost: the holder is revoked, or the copy is missing or corrupt",
+		"%s lost: the holder is revoked, or the copy is missing or corrupt"+s.describeParityFailure(),
 		"list the names with 'custody ls --stranded', and store them again with 'custody import --repair-only' or delete them. If a revoked holder is in safe hands, run 'custody salvage ID'")
 }
 
@@ -229,8 +233,12 @@ func findStrandedDocuments(s *Survey) health.Finding {
 	if count := countMatches(s.Peers, func(peer *Peer) bool { return peer.hasExpiredCertificate && peer.StrandedCount > 0 }); count > 0 {
 		nextStep = fmt.Sprintf("run 'custody renew', because the certificate has expired on %d of those holders", count)
 	}
-	return reportCount(s.Status.StrandedCount, "document", health.LevelWarning, "documents_stranded",
-		"%s stranded: the holder does not answer, and may only be switched off, or its disk fails reads",
+	level := health.LevelWarning // Without parity, any holder that sleeps strands its documents.
+	if s.Status.UsesParity() {
+		level = health.LevelFailed
+	}
+	return reportCount(s.Status.StrandedCount, "document", level, "documents_stranded",
+		"%s stranded: the holder does not answer, and may only be switched off, or its disk fails reads"+s.describeParityFailure(),
 		nextStep+". 'custody ls --stranded' lists the documents and their holders")
 }
 

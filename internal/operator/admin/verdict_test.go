@@ -47,6 +47,7 @@ func TestVerdictSeparatesLostStrandedAndSlowDocuments(t *testing.T) {
 		"unpolled":          {Peer{ID: 1, isUnpolled: true}, overdue, Status{UnpolledPeerCount: 1}, 0, 0, []health.Code{"peers_unpolled"}},
 	} {
 		survey := Survey{Status: testCase.status, Peers: []Peer{testCase.peer}, isRevoked: func(protocol.PeerID) bool { return true }}
+		testCase.load.UndecodableCount = testCase.load.ObjectCount // The archive has no parity.
 		survey.addHolderLoads(map[protocol.PeerID]holderLoad{1: holderLoad{}.addGroupLoad(testCase.load, testCase.status.RecoveringGroupCount > 0)})
 		survey.AddVerdict()
 		status := survey.Status

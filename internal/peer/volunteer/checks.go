@@ -75,7 +75,7 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 	switch {
 	case reportErr == nil && report.Pause != "":
 		diagnosis.Progress, err = scanDisk(directory, ObstaclePaused)
-		diagnosis.Checks, report = []Check{checkPausedPeer(report.Pause, diagnosis.Progress.CopyCount)}, nil
+		diagnosis.Checks, report = []Check{checkPausedPeer(report.Pause, diagnosis.Progress.GetDocumentCount())}, nil
 	case reportErr == nil:
 		record := report.Status.Record
 		diagnosis = Diagnosis{Progress: convertReport(report), Address: record.Address, Checks: []Check{checkState(report)}}
@@ -153,7 +153,7 @@ func checkState(report *control.Report) Check {
 		return newCheck("peer", health.LevelFailed, "revoked by the administrator").
 			withNextStep("ask for a new invitation")
 	case report.IsRevoked:
-		return newCheck("peer", health.LevelFailed, "revoked by the administrator, and its %d documents may be the only copies", report.Status.Holder.CopyCount).
+		return newCheck("peer", health.LevelFailed, "revoked by the administrator, and its %d documents may be the only copies", report.Status.Holder.CopyCount-report.Status.Holder.ParityCount).
 			withNextStep("keep it running, and ask the administrator to run 'custody salvage %s'", report.Status.Record.ID)
 	case report.IsAlerted:
 		return newCheck("peer", health.LevelWarning, "evacuating on the administrator's alert").

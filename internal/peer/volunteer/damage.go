@@ -23,7 +23,7 @@ func confirmFromFiles(directory *datadir.Directory, progress *Progress) error {
 	for _, found := range scan.Copies {
 		index := slices.IndexFunc(progress.Damaged, func(damaged control.DamagedCopy) bool { return damaged.Copy == found.Label.GetRef() })
 		if index < 0 {
-			progress.CopyCount++
+			progress.addCopy(found.Label)
 		} else {
 			progress.Damaged, progress.Obstacle = slices.Delete(progress.Damaged, index, index+1), ObstacleReadError
 		}

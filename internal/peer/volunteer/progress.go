@@ -55,6 +55,8 @@ type Progress struct {
 	IsEmpty            bool // The disk has no copy and no custody log.
 	CopyCount          int  // Includes Damaged.
 	ByteCount          int64
+	ParityCount        int // The part of CopyCount that is parity.
+	ParityByteCount    int64
 	ReplicaCount       int // Zero if the peer is not running.
 	HasWitnessLog      bool
 	Damaged            []control.DamagedCopy
@@ -69,6 +71,22 @@ type Progress struct {
 // IsAwaitingProcess reports whether a process has the data directory, but does not run the peer or does not answer yet.
 func (p Progress) IsAwaitingProcess() bool {
 	return p.Obstacle == ObstacleUnresponsive || p.Obstacle == ObstaclePaused
+}
+
+func (p *Progress) addCopy(label protocol.Label) {
+	p.CopyCount, p.ByteCount = p.CopyCount+1, p.ByteCount+label.Size
+	if label.Object.IsParity() {
+		p.ParityCount, p.ParityByteCount = p.ParityCount+1, p.ParityByteCount+label.Size
+	}
+}
+
+// GetDocumentCount returns the copies that are not parity.
+func (p Progress) GetDocumentCount() int { return p.CopyCount - p.ParityCount }
+
+// HasOnlyParity reports whether a peer that accepts nothing more has parity left, and certainly no document.
+func (p Progress) HasOnlyParity() bool {
+	isEvacuating := p.IsRunning && p.State != protocol.PeerActive
+	return isEvacuating && p.ParityCount > 0 && p.GetDocumentCount()+p.DamagedLabelCount == 0 && !p.HasUnlabelledBytes
 }
 
 // HasOnlyDamagedCopies reports whether every copy that can leave has left, and something cannot.
@@ -117,7 +135,7 @@ func convertReport(report *control.Report) Progress {
 	progress := Progress{
 		State: status.Record.State, IsRunning: true, IsAlerted: report.IsAlerted, IsStateUnconfirmed: report.IsStateUnconfirmed, IsEmpty: status.IsEmpty,
 		IsDraining: report.IsDraining, IsRevoked: report.IsRevoked,
-		CopyCount: status.Holder.CopyCount, ByteCount: status.Holder.ByteCount,
+		CopyCount: status.Holder.CopyCount, ByteCount: status.Holder.ByteCount, ParityCount: status.Holder.ParityCount, ParityByteCount: status.Holder.ParityByteCount,
 		ReplicaCount: status.Witness.ReplicaCount, HasWitnessLog: report.HasWitnessLog, Damaged: report.Damaged,
 		DamagedLabelCount: report.DamagedLabelCount, HasUnlabelledBytes: report.HasUnlabelledBytes, WriteError: report.WriteError,
 	}
@@ -171,8 +189,7 @@ func scanDisk(directory *datadir.Directory, obstacle Obstacle) (Progress, error)
 		State: state, HasWitnessLog: hasWitnessLog, DamagedLabelCount: scan.DamagedLabelCount, HasUnlabelledBytes: scan.HasUnlabelledBytes, Obstacle: obstacle,
 	}
 	for _, found := range append(scan.Copies, scan.Unreadable...) {
-		progress.CopyCount++
-		progress.ByteCount += found.Label.Size
+		progress.addCopy(found.Label)
 	}
 	// A process that has not yet applied the state may be about to store a transfer or accept a replica.
 	progress.IsEmpty = obstacle == ObstacleStopped && progress.CopyCount+scan.DamagedLabelCount == 0 && !hasWitnessLog && !scan.HasUnlabelledBytes

@@ -59,12 +59,12 @@ func (t *Table) CountRecordsOf(holder protocol.PeerID) (recordCount int) {
 	return recordCount
 }
 
-// CountUnavailableDocuments returns the number of documents whose copy is damaged, or is on one of missingHolders.
-func (t *Table) CountUnavailableDocuments(missingHolders map[protocol.PeerID]protocol.MissingHolder) (count int64) {
+// CountUnavailableDocuments returns the number of documents whose copy is damaged, or is on a holder that isMissing accepts.
+func (t *Table) CountUnavailableDocuments(isMissing func(protocol.PeerID) bool) (count int64) {
 	for shared, kind := range t.iterateHistories {
-		switch _, isMissing := missingHolders[shared.getHolder()]; {
+		switch {
 		case kind == protocol.KindParity:
-		case isMissing:
+		case isMissing(shared.getHolder()):
 			count += int64(shared.objectCount)
 		default:
 			count += int64(shared.damagedCount)

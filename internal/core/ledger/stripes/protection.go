@@ -166,8 +166,12 @@ func (t *Table) IsProtected(document *records.Object) bool {
 
 // IsDecodable reports whether a stripe of a document has enough available shards beside that document.
 func (t *Table) IsDecodable(document *records.Object) bool {
+	return t.isDecodableWithout(document, nil)
+}
+
+func (t *Table) isDecodableWithout(document *records.Object, excluded Exclusion) bool {
 	for s := range t.IterateStripesOf(document) {
-		if s.hasEnoughShards(s.AvailableMembers&^(1<<document.Label.Object.GetSlot()), s.AvailableRows) {
+		if members, rows := t.selectShards(s, excluded); s.hasEnoughShards(members&^(1<<document.Label.Object.GetSlot()), rows) {
 			return true
 		}
 	}
@@ -175,9 +179,9 @@ func (t *Table) IsDecodable(document *records.Object) bool {
 }
 
 // DescribeProtection sets IsProtected and IsDecodable in the record of source. No client may decode a record that it may not read.
-func (t *Table) DescribeProtection(source *records.Object, record *protocol.Record) {
+func (t *Table) DescribeProtection(source *records.Object, record *protocol.Record, excluded Exclusion) {
 	if !source.Label.Object.IsParity() {
-		record.IsProtected, record.IsDecodable = t.IsProtected(source), record.Damage != protocol.CodeUnrecovered && t.IsDecodable(source)
+		record.IsProtected, record.IsDecodable = t.IsProtected(source), record.Damage != protocol.CodeUnrecovered && t.isDecodableWithout(source, excluded)
 	}
 }
 

@@ -15,15 +15,32 @@ type census struct {
 	toleratedLossCount int
 	// decodableCounts has, by holder, the documents that would decode without any shard on that holder.
 	decodableCounts map[protocol.PeerID]int64
+	// decodableDamagedCounts has, by holder, the part of rescuedCount whose copy is damaged.
+	decodableDamagedCounts map[protocol.PeerID]int64
+}
+
+// Exclusion is a set of holders that one query treats as missing, in addition to the marked ones.
+type Exclusion map[protocol.PeerID]bool
+
+// NewExclusion returns the set of holders.
+func NewExclusion(holders []protocol.PeerID) Exclusion {
+	excluded := Exclusion{}
+	for _, holder := range holders {
+		excluded[holder] = true
+	}
+	return excluded
 }
 
 // CompleteStatus adds what the stripes show to a summary of the records. With includesHolders, status.Holders must list each recorded holder.
 // It reads every stripe, because each handoff changes which shards share a holder.
-func (t *Table) CompleteStatus(status *protocol.GroupStatus, includesHolders bool) {
-	counted, parity := t.takeCensus(), &status.Parity
+func (t *Table) CompleteStatus(status *protocol.GroupStatus, includesHolders bool, excluded Exclusion) {
+	counted, parity := t.takeCensus(excluded), &status.Parity
 	parity.StripeCount, parity.RebuiltCount, parity.DerivedByteCount = int64(t.byID.Len()), t.rebuiltCount, t.derivedByteCount
 	parity.UnprotectedCount = status.ObjectCount - counted.protectedCount
-	parity.UndecodableCount = t.records.CountUnavailableDocuments(t.missingHolders) - counted.rescuedCount
+	parity.UndecodableCount = t.records.CountUnavailableDocuments(func(holder protocol.PeerID) bool {
+		_, isMarked := t.missingHolders[holder]
+		return isMarked || excluded[holder]
+	}) - counted.rescuedCount
 	if counted.protectedCount > 0 {
 		parity.ToleratedLossCount = counted.toleratedLossCount
 	}
@@ -34,6 +51,7 @@ func (t *Table) CompleteStatus(status *protocol.GroupStatus, includesHolders boo
 	for index := range status.Holders {
 		load := &status.Holders[index]
 		indexes[load.Holder], load.UndecodableCount = index, load.ObjectCount-counted.decodableCounts[load.Holder]
+		load.DecodableDamagedCount = counted.decodableDamagedCounts[load.Holder]
 	}
 	for _, former := range t.ListFormerHolders() {
 		index, isListed := indexes[former.Holder]
@@ -45,36 +63,39 @@ func (t *Table) CompleteStatus(status *protocol.GroupStatus, includesHolders boo
 }
 
 // takeCensus counts each document at its newest stripe. Of several stripes, the best one counts, although a loss would have to defeat them all.
-func (t *Table) takeCensus() census {
-	counted := census{toleratedLossCount: math.MaxInt, decodableCounts: map[protocol.PeerID]int64{}}
+func (t *Table) takeCensus(excluded Exclusion) census {
+	counted := census{toleratedLossCount: math.MaxInt, decodableCounts: map[protocol.PeerID]int64{}, decodableDamagedCounts: map[protocol.PeerID]int64{}}
 	for s := range t.IterateStripes(0) {
-		newest := t.measureSpread(s)
+		newest := t.measureSpread(s, excluded)
 		for slot := range s.Members.IterateSlots() {
 			if member := t.GetMember(s, slot); member.Stripe == s.index {
-				t.countMember(&counted, member, &newest)
+				t.countMember(&counted, member, &newest, excluded)
 			}
 		}
 	}
 	return counted
 }
 
-func (t *Table) countMember(counted *census, member *records.Object, newest *spread) {
-	holder, isAvailable := t.records.GetHolder(member), t.GetAvailability(member) == Available
+func (t *Table) countMember(counted *census, member *records.Object, newest *spread, excluded Exclusion) {
+	holder := t.records.GetHolder(member)
+	isAvailable := t.GetAvailability(member) == Available && !excluded[holder]
 	mayDecode := member.Damage != protocol.CodeUnrecovered
 	isProtected, survivesHolder, toleratedCount := false, false, 0
 	for s := range t.IterateStripesOf(member) {
 		shards := *newest
 		if s.index != member.Stripe {
-			shards = t.measureSpread(s)
+			shards = t.measureSpread(s, excluded)
 		}
 		survivesHolder = survivesHolder || mayDecode && shards.surplusCount >= shards.countShardsOn(holder)
 		if s.IsEstablished {
 			isProtected, toleratedCount = true, max(toleratedCount, shards.countToleratedLosses(holder, isAvailable))
 		}
 	}
-	isRescued := !isAvailable && mayDecode && t.IsDecodable(member)
-	if isRescued {
+	if !isAvailable && mayDecode && t.isDecodableWithout(member, excluded) {
 		counted.rescuedCount++
+		if member.Damage != protocol.CodeOK {
+			counted.decodableDamagedCounts[holder]++
+		}
 	}
 	if survivesHolder {
 		counted.decodableCounts[holder]++
@@ -97,12 +118,29 @@ type holderShare struct {
 	shardCount int
 }
 
-func (t *Table) measureSpread(s *Stripe) (measured spread) {
-	measured.surplusCount = s.AvailableMembers.CountSlots() + s.AvailableRows.CountSlots() - s.ColumnSlots.CountSlots()
-	for slot := range s.AvailableMembers.IterateSlots() {
+// selectShards returns the slots of the available members and rows of a stripe that are on no excluded holder.
+func (t *Table) selectShards(s *Stripe, excluded Exclusion) (members, rows protocol.SlotSet) {
+	if len(excluded) == 0 {
+		return s.AvailableMembers, s.AvailableRows
+	}
+	for slot := range (s.AvailableMembers | s.AvailableRows).IterateSlots() {
+		if s.AvailableMembers.HasSlot(slot) && !excluded[t.records.GetHolder(t.GetMember(s, slot))] {
+			members.AddSlot(slot)
+		}
+		if s.AvailableRows.HasSlot(slot) && !excluded[t.records.GetHolder(t.GetRow(s, slot))] {
+			rows.AddSlot(slot)
+		}
+	}
+	return members, rows
+}
+
+func (t *Table) measureSpread(s *Stripe, excluded Exclusion) (measured spread) {
+	members, rows := t.selectShards(s, excluded)
+	measured.surplusCount = members.CountSlots() + rows.CountSlots() - s.ColumnSlots.CountSlots()
+	for slot := range members.IterateSlots() {
 		measured.addShard(t.records.GetHolder(t.GetMember(s, slot)))
 	}
-	for slot := range s.AvailableRows.IterateSlots() {
+	for slot := range rows.IterateSlots() {
 		measured.addShard(t.records.GetHolder(t.GetRow(s, slot)))
 	}
 	slices.SortFunc(measured.shares[:measured.holderCount], func(left, right holderShare) int { return right.shardCount - left.shardCount })

@@ -21,6 +21,15 @@ function showTotals({ status, epoch_seconds: epochSeconds }) {
   setText("transfer-detail", `unconfirmed wipes: ${formatLowerBound(status.unconfirmed_wipe_count, status.is_partial)}`);
 }
 
+function showProtection({ status }) {
+  const hasProtectedDocument = status.unprotected_count < status.object_count;
+  const detail = `${formatCount(status.unprotected_count)} unprotected · ${formatCount(status.degraded_stripe_count)} stripes due for repair`;
+  setText("tolerated-count", hasProtectedDocument ? formatCount(status.tolerated_loss_count) : "–");
+  getElement("tolerated-count").className = hasProtectedDocument && status.tolerated_loss_count === 0 ? "warning" : "";
+  setText("parity-detail", status.parity === "on" ? detail : "parity is off");
+  setText("stranded-detail", status.decodable_count > 0 ? `${formatCount(status.decodable_count)} others are read from parity` : "holder unreachable");
+}
+
 function showHandoffRate({ status, samples, is_rate_known: isRateKnown }) {
   const peakRate = Math.max(0, ...samples.map((sample) => sample.handoff_rate));
   setText("handoff-rate", isRateKnown ? formatLowerBound(samples.at(-1).handoff_rate, status.is_partial, formatRate) : "unknown");
@@ -53,6 +62,7 @@ export async function refreshOverview() {
   const overview = await fetchJSON("overview");
   document.querySelector("main").hidden = false; // A hidden canvas has no size.
   showTotals(overview);
+  showProtection(overview);
   showHandoffRate(overview);
   showTenure(overview);
   showGroups(overview);

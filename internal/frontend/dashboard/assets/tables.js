@@ -27,14 +27,16 @@ function createGroupWitnesses({ outage, ...group }) {
   return createLines(`Needs ${outage.required_count} of these:`, ...outage.unreachable_witnesses.map(createID));
 }
 
+const countDiskCopies = (peer) => peer.object_count + peer.parity_count + peer.rebuilt_copy_count;
+
 function createEvacuationProgress(peer, page) {
   if (peer.is_outdated) return createLines(createBadge("not checked", "unknown"), createDetail("its last report is outdated"));
   if (peer.progress === 1) return createBadge("disk empty", "healthy");
   if (peer.empty_at) return createLines(createBadge("reported empty", "healthy"), createDetail(`${formatTime(peer.empty_at)}, no answer since`));
-  if (!peer.is_reachable && !page.is_partial && peer.object_count + peer.seat_count === 0) {
+  if (!peer.is_reachable && !page.is_partial && countDiskCopies(peer) + peer.seat_count === 0) {
     return createLines(createBadge("nothing recorded", "unknown"), createDetail("no answer, so the disk is not checked"));
   }
-  if (!peer.is_reachable) return createBadge("no answer", peer.object_count > 0 ? "critical" : "unknown");
+  if (!peer.is_reachable) return createBadge("no answer", countDiskCopies(peer) > 0 ? "critical" : "unknown");
   if (peer.progress === null || peer.object_count === 0) return createBadge("not empty", "warning");
   return createElement("progress", { className: "warning", value: peer.progress, title: `${Math.floor(peer.progress * 100)}%` });
 }

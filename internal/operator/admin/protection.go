@@ -1,0 +1,107 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"custody/internal/base/health"
+	"custody/internal/base/units"
+	"custody/internal/core/placement"
+	"custody/internal/protocol"
+)
+
+// parityStorageFactor is the stored bytes over those of the documents. It is 2 with full stripes, and 2.3 to 2.7 with 300 documents in a group.
+const parityStorageFactor = 2.5
+
+// ErrParityInUse is matched by the error of CheckParityRemoval.
+var ErrParityInUse = errors.New("parity stays on")
+
+// describeHealth returns the summary of a verdict without findings. An unreachable holder is no finding while its documents are decodable.
+func (s *Survey) describeHealth() string {
+	status := &s.Status
+	if !status.HasProtectedDocument() {
+		return "the archive is healthy: every group and holder answers, and no document is known to be lost"
+	}
+	summary := fmt.Sprintf("the archive is healthy: every document can be read, and parity survives the loss of any %d further holders", status.ToleratedLossCount)
+	if status.UnprotectedCount > 0 {
+		summary += fmt.Sprintf("; documents that it does not protect yet: %d", status.UnprotectedCount)
+	}
+	return summary
+}
+
+// describeParityFailure completes the summary of a finding about unreadable documents.
+func (s *Survey) describeParityFailure() string {
+	if s.Status.UsesParity() {
+		return ", and too few shards remain to decode"
+	}
+	return ""
+}
+
+func findParityObstacle(s *Survey) health.Finding {
+	countBlocked := func(obstacle protocol.ParityObstacle) (count int64) {
+		for index := range s.Groups {
+			if parity := &s.Groups[index].parity; parity.Obstacle == obstacle {
+				count += parity.UnprotectedCount
+			}
+		}
+		return min(count, s.Status.UnprotectedCount) // The groups also count bucket markers.
+	}
+	if count := countBlocked(protocol.ObstacleTooFewPeers); count > 0 {
+		return reportCount(count, "document", health.LevelWarning, "parity_blocked", "too few peers are in service to protect %s by parity", "add peers")
+	}
+	return reportCount(countBlocked(protocol.ObstacleNoSpace), "document", health.LevelWarning, "parity_blocked",
+		"the peers have no room for the parity of %s", "add peers, have volunteers raise --max-storage, or delete documents")
+}
+
+func findLowTolerance(s *Survey) health.Finding {
+	if !s.Status.HasProtectedDocument() || s.Status.ToleratedLossCount > 0 {
+		return health.Finding{}
+	}
+	return health.NewFinding(health.LevelWarning, "parity_exhausted", "parity may not survive the loss of one more holder").
+		WithNextStep("wait for the repair. If it lasts, have holders switched on, add peers, or have volunteers raise --max-storage")
+}
+
+func findDocumentsAwaitingConsent(s *Survey) health.Finding {
+	var count int64
+	for index := range s.Groups {
+		count += s.Groups[index].parity.AwaitingConsentCount
+	}
+	return reportCount(count, "unrecovered document", health.LevelFailed, "decoding_awaits_consent",
+		"parity can restore %s, although a lost write may have replaced or deleted some",
+		"run 'custody recover-group --all --accept-decoded'")
+}
+
+// CheckParityRemoval returns an error unless every document is known to be readable without parity.
+func (a *Admin) CheckParityRemoval(ctx context.Context) error {
+	if !a.usesParity() {
+		return nil
+	}
+	status, err := a.GetStatus(ctx, NoPollLimit)
+	switch {
+	case err != nil:
+		return err
+	case status.DecodableCount > 0:
+		return fmt.Errorf("%w, because %d documents can be read only through it until their holders return or they are rebuilt", ErrParityInUse, status.DecodableCount)
+	case status.IsPartial:
+		return fmt.Errorf("%w, because %d groups have no majority or are recovering, and may need it", ErrParityInUse, status.GroupsWithoutMajority+status.RecoveringGroupCount)
+	}
+	return nil
+}
+
+// listParityShortages returns the reasons for which the parity that an upgrade starts would not fit. Every peer counts as upgraded.
+func (s *Survey) listParityShortages() []string {
+	shortages := []string{}
+	if s.Status.Parity != ParityOn || s.Status.UsesParity() {
+		return shortages
+	}
+	usedBytes, storage := s.measureStorage()
+	if required, allowed := parityStorageFactor*usedBytes, placement.MaxStoredShare*storage; required > allowed {
+		shortages = append(shortages, fmt.Sprintf("documents and parity need about %s, and may fill %s, which is two thirds of the peers' storage; some documents would stay unprotected",
+			units.Size(required), units.Size(allowed)))
+	}
+	if shortest := s.getShortestEpoch(parityStorageFactor - 1); shortest > s.Status.GetEpoch() {
+		shortages = append(shortages, fmt.Sprintf("the uplinks need an epoch of %s to move documents and parity, and the epoch is %s; parity would be late", shortest, s.Status.GetEpoch()))
+	}
+	return shortages
+}
