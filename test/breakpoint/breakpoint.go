@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"custody/internal/protocol"
@@ -64,6 +65,12 @@ func (c Controller) GetReceiver() (protocol.PeerID, error) {
 	}
 	return protocol.ParsePeerID(string(target))
 }
+
+// LimitToProcess returns the step to arm for one process.
+func (s Step) LimitToProcess(processID int) Step { return s + Step(" in "+strconv.Itoa(processID)) }
+
+// IsArmedHere is IsArmed for a step that was limited to this process.
+func IsArmedHere(step Step) bool { return IsArmed(step.LimitToProcess(os.Getpid())) }
 
 // IsArmed reports whether the test has armed step.
 func IsArmed(step Step) bool {

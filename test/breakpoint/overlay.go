@@ -34,6 +34,16 @@ const (
 	HolderChecksPresence Step = "check presence"
 )
 
+// SourceServesColumns stops no peer. While it is armed, every peer refuses each request for columns as overloaded.
+const SourceServesColumns Step = "serve columns"
+
+// These steps stop no peer. While one is armed, peers compute wrong bytes that pass the checks of their disks.
+const (
+	// SourceEncryptsColumn affects only the process for which it is armed.
+	SourceEncryptsColumn Step = "encrypt column"
+	EncoderSelectsRow    Step = "select row"
+)
+
 // insertion is a statement to run on entry to a function.
 type insertion struct {
 	packagePath, function, statement string
@@ -49,6 +59,9 @@ var insertions = []insertion{
 	{"internal/core/holder", "wipeCopies", `if len(copies) > 0 { breakpoint.Reach(breakpoint.HolderWipes) }`},
 	{"internal/storage/blobstore", "fillBuffer", `if breakpoint.IsArmed(breakpoint.HolderReadsCopy) { return classifyReadError(breakpoint.ErrDisk) }`},
 	{"internal/storage/blobstore", "checkPresence", `if breakpoint.IsArmed(breakpoint.HolderChecksPresence) { return classifyReadError(breakpoint.ErrDisk) }`},
+	{"internal/core/holder", "ServeColumns", `if breakpoint.IsArmed(breakpoint.SourceServesColumns) { return protocol.NewError(protocol.CodeOverloaded, "a test refuses columns") }`},
+	{"internal/parity", "WriteColumn", `if breakpoint.IsArmedHere(breakpoint.SourceEncryptsColumn) { key = &protocol.MemberKey{1} }`},
+	{"internal/parity", "findRow", `if shard.IsParity && breakpoint.IsArmed(breakpoint.EncoderSelectsRow) { shard.Slot ^= 1 }`},
 }
 
 // WriteOverlay writes the changed sources to outputDirectory, and returns the argument of "go build -overlay".
