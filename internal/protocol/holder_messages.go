@@ -36,7 +36,7 @@ type Offer struct {
 	FairByteCount int64 // Unused.
 	// Kind is that of the offered objects. A derivation has KindDocument if it rebuilds one.
 	Kind ObjectKind
-	// IsRepair marks a derivation for stripes that exist, and IsUrgent one that cannot wait until the uplink has room.
+	// IsRepair marks a derivation for stripes that exist, and IsUrgent one that cannot wait until the uplink has room, such as that of a recent store.
 	IsRepair, IsUrgent bool
 }
 

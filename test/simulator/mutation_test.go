@@ -46,7 +46,7 @@ func writeCombinedOverlay(t *testing.T, applied ...mutation) string {
 }
 
 var mutations = slices.Concat(
-	formatMutations, holderMutations, ledgerMutations, multiraftMutations, placementMutations, recoveryMutations, routingMutations, witnessMutations,
+	formatMutations, holderMutations, ledgerMutations, multiraftMutations, placementMutations, recoveryMutations, repairMutations, routingMutations, witnessMutations,
 )
 
 // writeOverlay returns the path of a go build overlay that applies the mutation.

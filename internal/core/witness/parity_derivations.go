@@ -185,6 +185,7 @@ func (d *deriver) findEncoder(started *derivation) {
 func (d *deriver) planSearch(started *derivation) (search placement.Search) {
 	search.Offer = protocol.Offer{
 		Group: d.group, Purpose: protocol.PurposeDerivation, Kind: protocol.KindParity, ObjectCount: started.OutputCount, ByteCount: started.OutputSize,
+		IsRepair: started.admission.IsRepair, IsUrgent: started.admission.IsUrgent || started.admission.IsUnbudgeted,
 	}
 	replacedHolders := map[protocol.PeerID]bool{}
 	if started.admission.RebuildsDocuments {

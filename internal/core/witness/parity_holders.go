@@ -12,8 +12,6 @@ import (
 const (
 	// The leader reviews its holders every 1/reviewDivisor of an epoch, but at least every overdueScanInterval.
 	reviewDivisor = 10
-	// A holder is silent once its heartbeat is late by 1/heartbeatMarginDivisor of its interval: after 22 minutes at a 10-minute epoch.
-	heartbeatMarginDivisor = 10
 	// holderPingTimeout covers a dial with two retransmissions. A follower's own ping ends within holderProbeTimeout.
 	holderPingTimeout  = 5 * time.Second
 	holderProbeTimeout = 2 * holderPingTimeout
@@ -102,8 +100,7 @@ func (a *absenceDetector) getReviewInterval() time.Duration {
 }
 
 func (a *absenceDetector) getSilenceLimit() time.Duration {
-	interval := 2 * a.getPacedEpoch()
-	return interval + interval/heartbeatMarginDivisor
+	return a.table.Orders.GetSettings().GetHeartbeatInterval()
 }
 
 // mayPing bounds the pings of one holder, whatever asks for them.

@@ -1,0 +1,72 @@
+package simulator
+
+var repairMutations = []mutation{
+	{
+		name: "absent slots are never filled", file: "core/repairplan/stripe.go", tests: "NightCreates",
+		original: "h.missing.CountSlots() >= LazyMissingCount", replacement: "false",
+	},
+	{
+		name: "each absent slot is filled", file: "core/repairplan/stripe.go", tests: "ShortAbsences",
+		original: "h.missing.CountSlots() >= LazyMissingCount", replacement: "true",
+	},
+	{
+		name: "lost parity waits", file: "core/repairplan/stripe.go", tests: "RevokedHolderAreRebuilt",
+		original: "h.lost&^h.rebuilt != 0", replacement: "false",
+	},
+	{
+		name: "surplus parity stays", file: "core/repairplan/stripe.go", tests: "SplitCreates",
+		original: "h.surplus.AddSlot(slot)", replacement: "",
+	},
+	{
+		name: "delete waits for the budget", file: "core/repairplan/stripe.go", tests: "BulkDeleteIsNotDelayed",
+		original: "JobFill, s.BlocksWrite,", replacement: "JobFill, false,",
+	},
+	{
+		name: "stripe with a deleted member stays", file: "core/repairplan/packing.go", tests: "DeletedMemberIsReplaced",
+		original: "compacts && stripe.HasDeletedMember", replacement: "false",
+	},
+	{
+		name: "wrong stripe stays", file: "core/repairplan/packing.go", tests: "BackgroundSample",
+		original: "stripe.IsWrong ||", replacement: "",
+	},
+	{
+		name: "backlog of an upgrade has no budget", file: "core/repairplan/packing.go", tests: "FinalizedUpgradeProtects",
+		original: "!byID[member.Copy.Object].IsBacklog", replacement: "true",
+	},
+	{
+		name: "repair has no budget", file: "core/witness/parity_derivations.go", tests: "SplitCreates",
+		original: "case now < d.nextBudgetedAt:", replacement: "case false:",
+	},
+	{
+		name: "stores postpone a partial stripe for good", file: "core/witness/parity_planner.go", tests: "PartialStripeWaits",
+		original: "now-p.heldBackSince >= epoch/2", replacement: "false",
+	},
+	{
+		name: "sleeping holder is lost", file: "core/witness/parity_holders.go", tests: "NightCreates",
+		original: "mark.Duration+command.Elapsed >= rebuildDelay", replacement: "true",
+	},
+	{
+		name: "absence is counted anew in each term", file: "core/witness/parity_holders.go", tests: "AlthoughLeadersChange",
+		original: "isCounting && command.Elapsed >= step", replacement: "isCounting && false",
+	},
+	{
+		name: "revoked holder is awaited", file: "core/witness/parity_holders.go", tests: "RevokedHolderAreRebuilt",
+		original: "case a.table.Peers.IsRetired(holder), isMarked", replacement: "case isMarked",
+	},
+	{
+		name: "silent holder is not pinged", file: "core/witness/parity_holders.go", tests: "SilentHolderOfParity",
+		original: "sinceContact >= a.getSilenceLimit(),", replacement: "",
+	},
+	{
+		name: "leader trusts its own failed ping", file: "core/witness/parity_holders.go", tests: "CutOffFromTheHoldersMarksNone",
+		original: "a.askFollower(holder, finish)", replacement: "finish(false, true)",
+	},
+	{
+		name: "overload marks holders", file: "core/witness/parity_holders.go", tests: "OverloadedArchiveAreNotMarked",
+		original: "if failingCount <=", replacement: "if true || failingCount <=",
+	},
+	{
+		name: "clients have a holder marked", file: "core/witness/parity_holders.go", tests: "FalseReports",
+		original: "caller.Role == protocol.RolePeer", replacement: "true",
+	},
+}
