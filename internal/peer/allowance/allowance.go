@@ -65,7 +65,10 @@ type Pause struct {
 }
 
 // IncludesTime is false before Start, because the clock has then been corrected.
-func (p Pause) IncludesTime(now time.Time) bool { return !now.Before(p.Start) && now.Before(p.End) }
+func (p Pause) IncludesTime(now time.Time) bool {
+	wallTime := now.Round(0) // Otherwise Before would compare the monotonic readings, which no correction changes.
+	return !wallTime.Before(p.Start) && wallTime.Before(p.End)
+}
 
 func (p Pause) String() string {
 	return fmt.Sprintf("paused until %s, because %s", p.End.Format("2006-01-02 15:04"), p.Reason)
