@@ -20,12 +20,21 @@ func WriteFileErasingPrevious(path string, data []byte, mode fs.FileMode) error 
 	if err := WriteFile(path, data, mode); err != nil {
 		return err
 	}
-	info, err := previous.Stat()
+	return EraseReplacedFile(previous)
+}
+
+// EraseReplacedFile durably overwrites an open file with zeros, unless it still has a name.
+func EraseReplacedFile(replaced *os.File) error {
+	info, err := replaced.Stat()
 	if err != nil || info.Sys().(*syscall.Stat_t).Nlink > 0 {
 		return err
 	}
-	_, err = previous.Write(make([]byte, info.Size()))
-	return errors.Join(err, SyncData(previous))
+	const chunkSize = 256 << 10 // Bounds the memory, and is aligned for direct I/O.
+	zeros := NewAlignedBuffer(chunkSize)
+	for offset := int64(0); offset < info.Size() && err == nil; offset += chunkSize {
+		_, err = replaced.WriteAt(zeros[:min(chunkSize, info.Size()-offset)], offset)
+	}
+	return errors.Join(err, SyncData(replaced))
 }
 
 // OverwriteFile is like WriteFileErasingPrevious for a full file system. It reuses the file's blocks, and is therefore not atomic.

@@ -3,6 +3,7 @@ package fsutil
 import (
 	"errors"
 	"io/fs"
+	"os"
 )
 
 // WriteFileErasingPrevious is WriteFile on this platform, which does not replace an open file.
@@ -14,3 +15,6 @@ func WriteFileErasingPrevious(path string, data []byte, mode fs.FileMode) error 
 func OverwriteFile(path string, data []byte, mode fs.FileMode) error {
 	return errors.Join(RemoveFile(path), WriteFile(path, data, mode))
 }
+
+// EraseReplacedFile does nothing, because Windows cannot replace an open file.
+func EraseReplacedFile(*os.File) error { return nil }

@@ -92,6 +92,9 @@ func (l *Ledger) GetLastOutcome() protocol.Position {
 	return max(l.lastOutcome, l.transfers.GetLastStoreEnd())
 }
 
+// GetLastErasure returns the position of the last entry that has erased the key of a stripe's column, or zero.
+func (l *Ledger) GetLastErasure() protocol.Position { return l.stripes.GetLastErasure() }
+
 // The following methods return parts of the ledger for queries. Only Apply may change their replicated state.
 
 // GetRecords returns the custody records. Unlike GetRecord, its lookups ignore whether a recovery can vouch for a record.

@@ -71,6 +71,7 @@ func (i *replicaImage) encodePart(budget int) (encodedSize int) {
 	}
 	if len(i.writes) == 0 {
 		i.writes, i.encoder = append(i.writes, i.replica.newWriteAfterSnapshot()), i.replica.machine.BeginSnapshot()
+		i.replica.erasure = erasureState{checkpointed: i.replica.machine.GetLastErasure()}
 		i.writes[0].Snapshot = make([]byte, 0, i.encoder.EstimateSize())
 	}
 	previous := i.writes[0].Snapshot

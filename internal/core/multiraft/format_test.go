@@ -57,18 +57,20 @@ var (
 	monitorFixture = fixture{"testdata/v1/monitor_record", "testdata/v1/monitor_ledger", []protocol.Command{
 		&protocol.RaiseFormat{Version: protocol.FormatVersioned}, &protocol.SetMonitors{Peers: []protocol.PeerID{5, 6, 7}},
 	}}
-	raiseFixture = fixture{"testdata/v1/raise_record", "testdata/v1/raise_ledger", []protocol.Command{
+	parityFixture = fixture{"testdata/v1/parity_record", "testdata/v1/parity_ledger", listParityCommands()}
+	raiseFixture  = fixture{"testdata/v1/raise_record", "testdata/v1/raise_ledger", []protocol.Command{
 		&protocol.RaiseFormat{Version: protocol.FormatVersioned}, &protocol.RaiseFormat{Version: protocol.FormatBase},
 	}}
 )
 
 var addsFixtures = flag.Bool("add-fixtures", false, "write each fixture that does not exist")
 
+func getFixtureTransfer(commandIndex uint64) protocol.TransferID {
+	return protocol.TransferID(protocol.NewPosition(1, BootstrapIndex+1+commandIndex))
+}
+
 // listFixtureCommands returns the commands of the entries that follow the bootstrap snapshot of generation 1.
 func listFixtureCommands() []protocol.Command {
-	getTransfer := func(commandIndex uint64) protocol.TransferID {
-		return protocol.TransferID(protocol.NewPosition(1, BootstrapIndex+1+commandIndex))
-	}
 	newToken := func(id byte) protocol.WriteToken {
 		return protocol.WriteToken{Request: protocol.RequestID{id}, Since: protocol.NewPosition(1, BootstrapIndex)}
 	}
@@ -77,20 +79,45 @@ func listFixtureCommands() []protocol.Command {
 		return &protocol.PrepareStore{Token: newToken(id), Items: []protocol.StoreItem{item}, Receiver: 1}
 	}
 	newCommit := func(commandIndex uint64, id byte) *protocol.Commit {
-		return &protocol.Commit{Transfer: getTransfer(commandIndex), Objects: []protocol.VerifiedObject{{Object: protocol.ObjectID{id}, Digest: protocol.Digest{id}}}}
+		return &protocol.Commit{Transfer: getFixtureTransfer(commandIndex), Objects: []protocol.VerifiedObject{{Object: protocol.ObjectID{id}, Digest: protocol.Digest{id}}}}
 	}
 	adopted := protocol.Label{Object: protocol.ObjectID{9}, Transfer: 7, Version: 6, Size: 3}
 	return []protocol.Command{
-		newStore(1), newCommit(0, 1), newStore(2), newCommit(2, 2), newStore(3), &protocol.Commit{Transfer: getTransfer(4), IsVerified: true},
-		newStore(4), &protocol.Abort{Transfer: getTransfer(6)}, newStore(5),
-		&protocol.PrepareHandoff{Receiver: 2, Copies: []protocol.CopyRef{{Object: protocol.ObjectID{1}, Transfer: getTransfer(0)}}},
+		newStore(1), newCommit(0, 1), newStore(2), newCommit(2, 2), newStore(3), &protocol.Commit{Transfer: getFixtureTransfer(4), IsVerified: true},
+		newStore(4), &protocol.Abort{Transfer: getFixtureTransfer(6)}, newStore(5),
+		&protocol.PrepareHandoff{Receiver: 2, Copies: []protocol.CopyRef{{Object: protocol.ObjectID{1}, Transfer: getFixtureTransfer(0)}}},
 		&protocol.Delete{Token: newToken(6), Object: protocol.ObjectID{2}},
 		&protocol.Delete{Token: newToken(7), Object: protocol.ObjectID{3}},
-		&protocol.ConfirmWipes{Copies: []protocol.CopyRef{{Object: protocol.ObjectID{2}, Transfer: getTransfer(2), Version: protocol.Version(getTransfer(2))}}},
+		&protocol.ConfirmWipes{Copies: []protocol.CopyRef{{Object: protocol.ObjectID{2}, Transfer: getFixtureTransfer(2), Version: protocol.Version(getFixtureTransfer(2))}}},
 		&protocol.Adopt{Holder: 1, Labels: []protocol.Label{adopted}},
 		&protocol.Describe{Object: adopted.Object, Version: adopted.Version, Name: []byte("adopted"), Attributes: []byte("attributes")},
 		&protocol.ReportDamage{Damage: protocol.CodeCorrupt, Copies: []protocol.CopyRef{adopted.GetRef()}},
 		&protocol.FinishRecovery{},
+	}
+}
+
+// listParityCommands stores a document, encodes its stripe, rebuilds the document, and releases one row. Peer 1 is the party to every transfer.
+func listParityCommands() []protocol.Command {
+	document, digest := protocol.ObjectID{1}, protocol.Digest{1}
+	columns := []protocol.ColumnPlan{{Object: document, Version: protocol.Version(getFixtureTransfer(2)), Key: protocol.MemberKey{1}}}
+	encoding := &protocol.Commit{Transfer: getFixtureTransfer(4)}
+	for slot := protocol.Slot(1); slot < protocol.MinColumnCount+protocol.SpareShardCount; slot++ {
+		columns = append(columns, protocol.ColumnPlan{Slot: slot, Key: protocol.MemberKey{byte(slot), 1}})
+		encoding.Objects = append(encoding.Objects, protocol.VerifiedObject{Object: protocol.NewParityID(0, 1, 7, slot), Digest: protocol.Digest{byte(slot), 2}})
+	}
+	token := protocol.WriteToken{Request: protocol.RequestID{1}, Since: protocol.NewPosition(1, BootstrapIndex)}
+	return []protocol.Command{
+		&protocol.RaiseFormat{Version: protocol.FormatVersioned}, &protocol.RecordProgress{OpensGroup: true},
+		&protocol.PrepareStore{Token: token, Items: []protocol.StoreItem{{Object: document, Name: []byte("name"), Size: 5, Digest: digest}}, Receiver: 1},
+		&protocol.Commit{Transfer: getFixtureTransfer(2), IsVerified: true},
+		&protocol.PrepareDerivation{Encoder: 1, GroupCount: 1, Stripes: []protocol.StripePlan{{ID: 7, Columns: columns[:protocol.MinColumnCount], ParitySlots: 0b1111_1111_1110}}},
+		encoding, &protocol.MarkHolders{Lost: []protocol.PeerID{1}},
+		&protocol.PrepareDerivation{Encoder: 1, GroupCount: 1, Stripes: []protocol.StripePlan{{ID: 7, RebuiltSlots: 1}}},
+		&protocol.Commit{Transfer: getFixtureTransfer(7), Objects: []protocol.VerifiedObject{{Object: document, Digest: digest}}},
+		&protocol.ClearFormerHolder{Holder: 1}, &protocol.RemoveParity{Stripes: []protocol.StripeID{8}},
+		&protocol.ReleaseParity{Copies: []protocol.CopyRef{{Object: encoding.Objects[0].Object, Transfer: encoding.Transfer}}},
+		&protocol.MarkHolders{Missing: []protocol.PeerID{1}}, &protocol.MarkHolders{Elapsed: 9},
+		&protocol.PrepareDerivation{Encoder: 1, GroupCount: 1, Stripes: []protocol.StripePlan{{ID: 7, ParitySlots: 0b110}}},
 	}
 }
 
@@ -185,6 +212,16 @@ func TestRecordOfMonitorsReplaysToItsSnapshot(t *testing.T) {
 	}
 }
 
+func TestRecordOfParityReplaysToItsSnapshot(t *testing.T) {
+	replayed := parityFixture.replayRecord(t)
+	status := replayed.GetStatus(&protocol.GetGroupStatus{IncludeHolders: true}, 0, 0)
+	replayed.GetStripes().CompleteStatus(status, true)
+	marks := replayed.GetStripes().ListMissingHolders()
+	if status.Parity.ObjectCount != 10 || status.Holders[0].RebuiltCount != 1 || status.PendingTransferCount != 1 || !slices.Equal(marks, []protocol.MissingHolder{{Holder: 1, Duration: 9}}) {
+		t.Errorf("the snapshot has the status %+v and the marks %+v, expected 10 rows, 1 rebuilt document, 1 transfer and 1 missing holder", status, marks)
+	}
+}
+
 func TestRecordOfForkReplaysToItsSnapshot(t *testing.T) { forkFixture.replayRecord(t) }
 
 func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
@@ -198,7 +235,7 @@ func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 
 func TestFixtureHasEveryCommand(t *testing.T) {
 	isCovered := map[string]bool{}
-	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands, raiseFixture.commands, forkFixture.commands, disputeFixture.commands, monitorFixture.commands) {
+	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands, raiseFixture.commands, forkFixture.commands, disputeFixture.commands, monitorFixture.commands, parityFixture.commands) {
 		isCovered[protocol.GetMessageName(command)] = true
 	}
 	for _, message := range protocol.CreateEmptyMessages() {

@@ -47,6 +47,7 @@ type Replica struct {
 	// unsyncedResponses has one element per write in progress: the Raft messages that wait for it.
 	unsyncedResponses [][]*raftpb.Message
 	uncompactedSize   int
+	erasure           erasureState
 	unapplied         []unappliedEntry // A cache of FindLastConflict.
 
 	// lastSender addresses replies to a replica that is not yet in the applied configuration.
@@ -71,6 +72,9 @@ func newReplica(host *Host, state *replicaState) *Replica {
 		replicaState: state, host: host, durableSequence: state.sequence, durableRoute: state.getGroupConfig(),
 		boot: host.reactor.Random.Uint32() | 1, bootSequence: state.sequence, writtenCommit: state.commit,
 		durableTail: state.getTail(), lastLeaderTime: host.reactor.GetNow(),
+	}
+	if state.machine != nil {
+		r.erasure.deadline = host.reactor.GetNow() + RestartErasureDelay
 	}
 	r.election, r.poller = newElectionTimer(r), newPoller(r)
 	return r
@@ -129,6 +133,7 @@ func (r *Replica) tickReplica() {
 	if r.machine.GetLastOutcome().GetIndex() > r.writtenCommit || r.hasUnwrittenBoot && r.IsActive() {
 		r.submitWrite(r.newWrite(nil), nil)
 	}
+	r.purgeErasedSecrets()
 	r.expireRollbackEvidencePeriod()
 	r.election.silentTickCount++
 	// An outdated leader sends no heartbeat and changes no configuration. It polls instead, as its followers soon do.

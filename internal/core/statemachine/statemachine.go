@@ -23,6 +23,8 @@ type StateMachine interface {
 	GetMonitors() protocol.MonitorSet
 	// GetLastOutcome returns the position of the last entry whose commit a replica must still know after a restart, or zero.
 	GetLastOutcome() protocol.Position
+	// GetLastErasure returns the position of the last entry that has erased a secret which earlier entries or snapshots contain, or zero.
+	GetLastErasure() protocol.Position
 
 	// ApplyCommand executes a command. It returns the number under which its leader proposed it, and the reply for that leader.
 	// It fails only for a command that Decoder.CheckCommand rejects, and then changes nothing.

@@ -11,7 +11,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"sync"
 
 	"custody/internal/base/fsutil"
 )
@@ -43,6 +45,7 @@ type Log struct {
 	// unmigratedRecords are the contents of a version 1 file, which the next write replaces atomically. file is nil until then.
 	unmigratedRecords [][]byte
 	syncData          func(*os.File) error
+	erasures          sync.WaitGroup
 }
 
 // Open opens the log in an existing directory and returns its records, which are durable unless NeedsRewrite reports true.
@@ -203,9 +206,23 @@ func (l *Log) Rewrite(records [][]byte) error {
 
 // replaceFile leaves the log without an open file if it fails.
 func (l *Log) replaceFile(records [][]byte) error {
-	if err := l.closeFile(); err != nil { // Windows cannot replace an open file.
-		return err
+	replaced := l.file
+	if runtime.GOOS == "windows" || replaced == nil { // Windows cannot replace an open file.
+		if err := l.closeFile(); err != nil {
+			return err
+		}
+		return l.writeFile(records)
 	}
+	l.file = nil
+	if err := l.writeFile(records); err != nil {
+		return errors.Join(err, replaced.Close())
+	}
+	// Its free blocks would keep the member keys of deleted documents. No append waits for the erasure, whose failure leaves the log intact.
+	l.erasures.Go(func() { _ = errors.Join(fsutil.EraseReplacedFile(replaced), replaced.Close()) })
+	return nil
+}
+
+func (l *Log) writeFile(records [][]byte) error {
 	if len(records) == 0 {
 		l.buffer = nil
 		return errors.Join(fsutil.RemoveTemporaryFiles(l.path), fsutil.RemoveFile(l.path))
@@ -247,8 +264,9 @@ func checkRecordSizes(records ...[]byte) error {
 	return nil
 }
 
-// Close releases the file. Every record is already durable.
+// Close releases the file, once the replaced ones are erased. Every record is already durable.
 func (l *Log) Close() error {
+	l.erasures.Wait()
 	if l.file == nil {
 		return nil
 	}
