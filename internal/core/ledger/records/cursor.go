@@ -16,11 +16,11 @@ func (t *Table) NewCursor() Cursor { return Cursor{table: t} }
 func (c *Cursor) FindObject(id protocol.ObjectID) *Object {
 	t := c.table
 	if c.previous == nil {
-		c.previous = t.GetObject(t.findIndex(id))
+		c.previous = t.GetObject(t.FindIndex(id))
 		return c.previous
 	}
 	if hint := t.GetObject(c.previous.successor); hint == nil || hint.Label.Object != id || hint.history == 0 {
-		c.previous.successor = t.findIndex(id)
+		c.previous.successor = t.FindIndex(id)
 	}
 	c.previous = t.GetObject(c.previous.successor)
 	return c.previous

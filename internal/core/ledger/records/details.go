@@ -53,7 +53,7 @@ func (t *Table) GetDetails(source *Object) (name protocol.SealedName, attributes
 // SetDetails requires a name and attributes within the limits of package protocol.
 func (t *Table) SetDetails(target *Object, name protocol.SealedName, attributes []byte) {
 	t.removeDetails(target)
-	t.addDetails(target.Index, name, attributes)
+	t.addDetails(t.FindIndex(target.Label.Object), name, attributes)
 }
 
 // DescribeObject gives a record of that version its details, unless it has a name.

@@ -1,6 +1,10 @@
 package records
 
-import "custody/internal/protocol"
+import (
+	"iter"
+
+	"custody/internal/protocol"
+)
 
 // scanPartLength is the number of records that one call of ScanCopies visits, which keeps an event short.
 const scanPartLength = 8192
@@ -27,6 +31,24 @@ func (t *Table) ScanCopies(cursor *ScanCursor, visit func(HeldCopy)) (isComplete
 		}
 	}
 	return cursor.visited == t.objects.GetLastIndex()
+}
+
+// IterateObjectsOf yields the objects whose holder isSelected accepts, in an order that differs between replicas.
+// It reads the records in the order of their addresses, and only if it selects any.
+func (t *Table) IterateObjectsOf(isSelected func(protocol.PeerID) bool) iter.Seq[*Object] {
+	return func(yield func(*Object) bool) {
+		selected := map[*sharedHistory]bool{}
+		for shared := range t.iterateHistories {
+			if isSelected(shared.getHolder()) {
+				selected[shared] = true
+			}
+		}
+		for index := Index(1); index <= t.objects.GetLastIndex() && len(selected) > 0; index++ {
+			if current := t.objects.GetValue(index); current.history != 0 && selected[t.getHistory(current)] && !yield(current) {
+				return
+			}
+		}
+	}
 }
 
 // FindRecordedCopy returns the recorded copy of an object and its holder, or zero values.

@@ -98,7 +98,7 @@ func (t *Table) RestoreRecord(record protocol.Record) error {
 		return protocol.NewError(protocol.CodeInvalid, "snapshot record of object %s has a name of %d bytes and attributes of %d, expected at most %d and %d",
 			record.Label.Object, len(record.Name), len(record.Attributes), protocol.MaxSealedNameSize, protocol.MaxAttributesSize)
 	}
-	if t.findIndex(record.Label.Object) != 0 {
+	if t.FindIndex(record.Label.Object) != 0 {
 		return protocol.NewError(protocol.CodeInvalid, "snapshot has two records of object %s", record.Label.Object)
 	}
 	t.InsertObject(record)

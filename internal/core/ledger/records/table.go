@@ -19,8 +19,7 @@ import (
 type Object struct {
 	Label         protocol.Label
 	Epoch         uint64
-	Handoff       protocol.TransferID // The pending handoff, or zero. Package transfers maintains it.
-	Index         Index               // Of this object. Replicas may differ in it.
+	Handoff       protocol.TransferID // The pending handoff or derivation, or zero. Package transfers maintains it.
 	Stripe        StripeIndex         // The newest stripe that has the object as a shard, or zero. Package stripes maintains it.
 	history       historyIndex        // Zero only in a free object.
 	successor     Index               // A hint for Cursor, which is not replicated state.
@@ -99,8 +98,8 @@ func (t *Table) newSearchKey(id protocol.ObjectID) indexEntry {
 	return indexEntry{idPrefix: binary.BigEndian.Uint32(id[:])}
 }
 
-// findIndex returns zero if id has no record.
-func (t *Table) findIndex(id protocol.ObjectID) Index {
+// FindIndex returns zero if id has no record.
+func (t *Table) FindIndex(id protocol.ObjectID) Index {
 	entry, _ := t.index.Get(t.newSearchKey(id))
 	return entry.object
 }
@@ -115,7 +114,7 @@ func (t *Table) GetObject(index Index) *Object {
 
 // FindObject returns nil if id has no record. The caller may then insert one, or else change or remove the result.
 func (t *Table) FindObject(id protocol.ObjectID) *Object {
-	found := t.GetObject(t.findIndex(id))
+	found := t.GetObject(t.FindIndex(id))
 	t.preserveObject(id, found)
 	return found
 }
@@ -185,7 +184,7 @@ func (t *Table) InsertObject(record protocol.Record) *Object {
 	entry.object = t.objects.AllocateValue()
 	inserted, kind := t.objects.GetValue(entry.object), record.Label.Object.GetKind()
 	*inserted = Object{
-		Label: record.Label, Epoch: record.Epoch, Damage: record.Damage, Index: entry.object, kind: kind,
+		Label: record.Label, Epoch: record.Epoch, Damage: record.Damage, kind: kind,
 		history: t.histories[kind].internHistory(&history{epochs: record.History, heldSince: record.HeldSince}),
 	}
 	t.addToTotals(inserted, 1)

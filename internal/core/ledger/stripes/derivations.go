@@ -1,6 +1,7 @@
 package stripes
 
 import (
+	"maps"
 	"slices"
 
 	"custody/internal/core/ledger/records"
@@ -56,6 +57,9 @@ func validateColumns(plan *protocol.StripePlan) *protocol.Error {
 
 // PrepareDerivation adds the outputs of a valid command to opened, and opens that transfer unless it has none.
 func (t *Table) PrepareDerivation(opened *transfers.Transfer, group protocol.GroupID, command *protocol.PrepareDerivation) *protocol.Prepared {
+	maps.DeleteFunc(t.derivations, func(_ protocol.StripeID, id protocol.TransferID) bool {
+		return t.ledger.Transfers.FindTransfer(id) == nil
+	})
 	codes := slices.Repeat([]protocol.Code{protocol.CodeSuperseded}, len(command.Stripes))
 	for index := range command.Stripes {
 		plan := &command.Stripes[index]
@@ -63,7 +67,7 @@ func (t *Table) PrepareDerivation(opened *transfers.Transfer, group protocol.Gro
 		switch isNew := len(plan.Columns) > 0; {
 		case isNew && s == nil && t.acceptsMembers(plan):
 			s = t.createStripe(plan, opened.ID)
-		case isNew || s == nil || s.lastDerivation == opened.ID || t.HasDerivation(s):
+		case isNew || s == nil || t.derivations[s.ID] != 0:
 			continue
 		}
 		previousCount := len(opened.Objects)
@@ -81,7 +85,7 @@ func (t *Table) PrepareDerivation(opened *transfers.Transfer, group protocol.Gro
 			addOutput(protocol.NewParityID(group, command.GroupCount, s.ID, slot), t.GetRow(s, slot))
 		}
 		if len(opened.Objects) > previousCount {
-			codes[index], s.lastDerivation = protocol.CodeOK, opened.ID
+			codes[index], t.derivations[s.ID] = protocol.CodeOK, opened.ID
 		}
 	}
 	prepared := t.ledger.Transfers.OpenTransfer(opened)

@@ -24,9 +24,10 @@ func (t *Table) MarkHolders(command *protocol.MarkHolders) {
 	maps.DeleteFunc(t.missingHolders, func(holder protocol.PeerID, _ protocol.MissingHolder) bool {
 		return !isRecorded[holder] || slices.Contains(command.Returned, holder)
 	})
-	if !maps.EqualFunc(previous, t.missingHolders, func(left, right protocol.MissingHolder) bool { return left.IsLost == right.IsLost }) {
-		t.updateAllHealth()
-	}
+	t.updateHealthOf(func(holder protocol.PeerID) bool {
+		before, after := previous[holder], t.missingHolders[holder]
+		return before.Holder != after.Holder || before.IsLost != after.IsLost
+	})
 }
 
 // UnmarkHolders is for the parties to a commit, which have shown that they work.
@@ -36,15 +37,17 @@ func (t *Table) UnmarkHolders(holders ...protocol.PeerID) {
 		delete(t.missingHolders, holder)
 	}
 	if len(t.missingHolders) < previousCount {
-		t.updateAllHealth()
+		t.updateHealthOf(func(holder protocol.PeerID) bool { return slices.Contains(holders, holder) })
 	}
 }
 
-// updateAllHealth reads every stripe, because an index by holder would have to follow each handoff.
-func (t *Table) updateAllHealth() {
-	t.revision++
-	for s := range t.IterateStripes(0) {
-		t.updateHealth(s)
+// updateHealthOf scans the records for the holders whose marks have changed, because an index by holder would have to follow each handoff.
+func (t *Table) updateHealthOf(hasChanged func(protocol.PeerID) bool) {
+	for shard := range t.records.IterateObjectsOf(hasChanged) {
+		t.revision++
+		for s := range t.IterateStripesOf(shard) {
+			t.updateHealth(s)
+		}
 	}
 }
 

@@ -83,7 +83,7 @@ func (t *Table) GrantColumns(holder protocol.PeerID, query *protocol.ConfirmColu
 		switch s := t.FindStripe(ref.Stripe); {
 		case s == nil:
 			reply.Grants[index].Code = protocol.CodeNotFound
-		case isEncoder && s.lastDerivation != query.Transfer:
+		case isEncoder && t.derivations[s.ID] != query.Transfer:
 			reply.Grants[index].Code = protocol.CodeDenied
 		default:
 			reply.Grants[index] = t.grantColumn(holder, s, ref.Object)

@@ -62,10 +62,12 @@ func (t *Table) ReadSnapshot(snapshot *protocol.ParitySnapshot) error {
 			if s == nil {
 				return fmt.Errorf("snapshot has parity object %s, but not its stripe", id)
 			}
-			row.Stripe, s.rows[id.GetSlot()] = s.index, row.Index
+			row.Stripe, s.rows[id.GetSlot()] = s.index, t.records.FindIndex(id)
 		}
 	}
-	t.updateAllHealth()
+	for s := range t.IterateStripes(0) {
+		t.updateHealth(s)
+	}
 	return t.restoreDerivations()
 }
 
@@ -113,7 +115,7 @@ func (t *Table) restoreDerivations() error {
 	for _, pending := range t.ledger.Transfers.ListTransfers() {
 		for index, id := range pending.Stripes {
 			if s := t.FindStripe(id); s != nil && s.Created <= pending.ID {
-				s.lastDerivation = pending.ID
+				t.derivations[id] = pending.ID
 			} else if pending.Codes[index] == protocol.CodeOK {
 				return fmt.Errorf("snapshot transfer %d has an output of stripe %s, which does not exist", pending.ID, id)
 			}

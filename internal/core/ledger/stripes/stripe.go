@@ -14,10 +14,9 @@ type Stripe struct {
 	Created       protocol.TransferID
 	FirstDeleteAt protocol.Timestamp
 
-	lastDerivation protocol.TransferID             // It may have ended.
-	columns        [protocol.MaxColumnCount]column // In the order of ColumnSlots.
-	rows           [protocol.SlotCount]records.Index
-	index          records.StripeIndex
+	columns [protocol.MaxColumnCount]column // In the order of ColumnSlots.
+	rows    [protocol.SlotCount]records.Index
+	index   records.StripeIndex
 
 	ColumnSlots, UsedSlots, FilledSlots protocol.SlotSet
 	Health

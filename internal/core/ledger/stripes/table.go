@@ -35,6 +35,8 @@ type Table struct {
 	records *records.Table
 	byID    btree.Map[protocol.StripeID, *Stripe]
 	byIndex slab.Slab[records.StripeIndex, *Stripe]
+	// derivations has the pending derivation of each stripe that has one. Ended ones stay until the next PrepareDerivation.
+	derivations map[protocol.StripeID]protocol.TransferID
 
 	missingHolders   map[protocol.PeerID]protocol.MissingHolder
 	formerHolders    map[protocol.PeerID]protocol.FormerHolder
@@ -53,7 +55,10 @@ type Table struct {
 
 // NewTables returns an empty table of stripes, and the empty table of records that it observes.
 func NewTables(ledger Ledger) (*Table, *records.Table) {
-	t := &Table{ledger: ledger, missingHolders: map[protocol.PeerID]protocol.MissingHolder{}, formerHolders: map[protocol.PeerID]protocol.FormerHolder{}}
+	t := &Table{
+		ledger: ledger, derivations: map[protocol.StripeID]protocol.TransferID{},
+		missingHolders: map[protocol.PeerID]protocol.MissingHolder{}, formerHolders: map[protocol.PeerID]protocol.FormerHolder{},
+	}
 	t.records = records.NewTable(t)
 	return t, t.records
 }
@@ -124,7 +129,7 @@ func (t *Table) IterateShards(s *Stripe) iter.Seq[*records.Object] {
 
 // HasDerivation reports whether a derivation with outputs of the stripe is pending.
 func (t *Table) HasDerivation(s *Stripe) bool {
-	return t.ledger.Transfers.FindTransfer(s.lastDerivation) != nil
+	return t.ledger.Transfers.FindTransfer(t.derivations[s.ID]) != nil
 }
 
 // GetUnstripedCount returns the number of documents that are in no stripe.
@@ -146,10 +151,11 @@ func (t *Table) IterateUnstriped() iter.Seq[*records.Object] {
 
 // setUnstriped requires that the bit of document has the opposite value.
 func (t *Table) setUnstriped(document *records.Object, isUnstriped bool) {
-	for int(document.Index/64) >= len(t.unstriped) {
+	index := t.records.FindIndex(document.Label.Object)
+	for int(index/64) >= len(t.unstriped) {
 		t.unstriped = append(t.unstriped, 0)
 	}
-	t.unstriped[document.Index/64] ^= 1 << (document.Index % 64)
+	t.unstriped[index/64] ^= 1 << (index % 64)
 	if isUnstriped {
 		t.unstripedCount++
 	} else {
@@ -164,7 +170,7 @@ func (t *Table) HandleNewVersion(added *records.Object) {
 	if !id.IsParity() {
 		t.setUnstriped(added, true)
 	} else if s := t.FindStripe(id.GetStripe()); s != nil {
-		added.Stripe, s.rows[id.GetSlot()] = s.index, added.Index
+		added.Stripe, s.rows[id.GetSlot()] = s.index, t.records.FindIndex(id)
 		t.updateHealth(s)
 	}
 }
@@ -224,7 +230,7 @@ func (t *Table) addMember(s *Stripe, document *records.Object, key protocol.Memb
 		t.setUnstriped(document, false)
 	}
 	link := t.findLink(s, document)
-	*s.getColumn(document.Label.Object.GetSlot()) = column{member: document.Index, olderStripe: *link, key: key}
+	*s.getColumn(document.Label.Object.GetSlot()) = column{member: t.records.FindIndex(document.Label.Object), olderStripe: *link, key: key}
 	*link = s.index
 }
 
@@ -249,9 +255,10 @@ func (t *Table) eraseColumn(erased *column) {
 
 // removeStripe ends a stripe with its pending outputs, its keys and its parity objects.
 func (t *Table) removeStripe(s *Stripe) {
-	if pending := t.ledger.Transfers.FindTransfer(s.lastDerivation); pending != nil {
+	if pending := t.ledger.Transfers.FindTransfer(t.derivations[s.ID]); pending != nil {
 		t.ledger.Transfers.CancelOutputs(pending, s.ID)
 	}
+	delete(t.derivations, s.ID)
 	for shard := range t.IterateShards(s) {
 		if shard.Label.Object.IsParity() {
 			t.removeRow(shard)
