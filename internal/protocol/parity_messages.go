@@ -20,6 +20,7 @@ var parityRegistrations = []registration{
 	register[AwaitProtection](188, storeRoles).since(FormatVersioned),
 	register[Protection](189, noRoles).since(FormatVersioned),
 	register[ClearFormerHolder](192, noRoles).since(FormatVersioned),
+	register[CheckFormerCopies](193, RolePeer).since(FormatVersioned),
 	register[ReleaseParity](201, RolePeer).since(FormatVersioned),
 }
 
@@ -65,6 +66,14 @@ type MarkHolders struct {
 	Lost []PeerID
 	// Elapsed is added to the duration of each holder that was already missing. One leader has measured it on its own clock.
 	Elapsed time.Duration
+}
+
+// CheckFormerCopies asks a FormerHolder whether it has wiped the rebuilt documents. Only a witness of Group may send it. The reply is Done if each of
+// its documents from a transfer below Before is among Recorded. Otherwise it is CodeOverloaded, and the holder asks the group about the others.
+type CheckFormerCopies struct {
+	Group    GroupID
+	Before   Position
+	Recorded []CopyRef // At most MaxCopyRefCount.
 }
 
 // ClearFormerHolder ends a FormerHolder, unless a later rebuild has added to it. Only the leader proposes it. The reply is Done.

@@ -19,6 +19,7 @@ type newestCopy struct {
 func (n *newestCopy) observeRecord(record *protocol.Record) {
 	switch ref := record.Label.GetRef(); {
 	case record.Damage == protocol.CodeUnrecovered:
+	case ref.Object.IsParity(): // A recovery may lose a stripe that no survivor knows, and a running one may remove a row.
 	case ref.Version > n.ref.Version:
 		*n = newestCopy{ref: ref}
 	case ref.Version == n.ref.Version:
@@ -190,7 +191,7 @@ func (o *oracle) checkBootstrapMember(state *groupState, route protocol.GroupCon
 }
 
 // watchSurvivor returns a check that the generation which a host starts next inherits each copy status "obsolete" of its replica,
-// except on the copies of a recorded or kept version, which are all alike.
+// except on the copies of a recorded or kept version, or of a parity row, which are all alike.
 func (o *oracle) watchSurvivor(h *host) (checkSuccessor func()) {
 	survivor := h.node.Witness.GetLedger(0)
 	if survivor == nil || o.hasForked {
@@ -217,7 +218,7 @@ func (o *oracle) watchSurvivor(h *host) (checkSuccessor func()) {
 			for _, key := range holder.disk.listCopyKeys() {
 				label := holder.disk.copies[key].label
 				ref := label.GetRef()
-				wasRecorded := ref.Version == versions[ref.Object] || isKeptVersion(survivor, ref) && !hasSeenEnd(previous, label)
+				wasRecorded := ref.Object.IsParity() || ref.Version == versions[ref.Object] || isKeptVersion(survivor, ref) && !hasSeenEnd(previous, label)
 				if !wasRecorded && isObsolete(previous, ref) && !isObsolete(survivor, ref) && !isKeptVersion(previous, ref) &&
 					(label.Version >= o.unprovenBelow || o.wouldRecord(survivor, holder, label)) {
 					o.cluster.failRun("copy %+v is adoptable, although survivor %s knew it as obsolete", ref, h)

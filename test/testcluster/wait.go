@@ -101,7 +101,7 @@ func (c *Cluster) WaitForHandoffs(count uint64, names ...string) {
 	}
 }
 
-// WaitForSingleCopies pauses rotation, and waits until there are objectCount records, no transfer is pending,
+// WaitForSingleCopies pauses rotation, and waits until there are objectCount documents, no transfer is pending,
 // and the files of all peers hold exactly the recorded copies. Peers in ignored, and their records, are not compared.
 func (c *Cluster) WaitForSingleCopies(objectCount int, ignored ...*Peer) {
 	c.t.Helper()
@@ -118,8 +118,10 @@ func (c *Cluster) WaitForSingleCopies(objectCount int, ignored ...*Peer) {
 		if err != nil {
 			return err
 		}
-		if len(recorded) != objectCount {
-			c.t.Fatalf("the witnesses record %d objects, expected %d", len(recorded), objectCount)
+		documents := maps.Clone(recorded)
+		maps.DeleteFunc(documents, func(element testbed.Copy, _ bool) bool { return element.Object.IsParity() })
+		if len(documents) != objectCount {
+			c.t.Fatalf("the witnesses record %d documents, expected %d", len(documents), objectCount)
 		}
 		return compareWithDisks(recorded, c.GetPeers(), ignored)
 	})

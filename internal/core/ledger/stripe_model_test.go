@@ -132,7 +132,7 @@ func (m *stripeModel) applyRandomCommand() {
 	case choice < 22:
 		m.prepareNewStripe()
 	case choice < 30:
-		m.prepareDerivation(protocol.StripePlan{ID: m.drawStripe(), ParitySlots: m.drawSlots() & m.drawSlots(), RebuiltSlots: m.drawSlots()})
+		m.prepareDerivation(protocol.StripePlan{ID: m.drawStripe(), ParitySlots: m.drawSlots() & 0x1f1f, RebuiltSlots: m.drawSlots()})
 	case choice < 42:
 		m.changeCopy()
 	case choice < 46:

@@ -215,7 +215,7 @@ func TestRecordOfMonitorsReplaysToItsSnapshot(t *testing.T) {
 func TestRecordOfParityReplaysToItsSnapshot(t *testing.T) {
 	replayed := parityFixture.replayRecord(t)
 	status := replayed.GetStatus(&protocol.GetGroupStatus{IncludeHolders: true}, 0, 0)
-	replayed.GetStripes().CompleteStatus(status, true)
+	replayed.GetStripes().CompleteStatus(status, true, nil)
 	marks := replayed.GetStripes().ListMissingHolders()
 	if status.Parity.ObjectCount != 10 || status.Holders[0].RebuiltCount != 1 || status.PendingTransferCount != 1 || !slices.Equal(marks, []protocol.MissingHolder{{Holder: 1, Duration: 9}}) {
 		t.Errorf("the snapshot has the status %+v and the marks %+v, expected 10 rows, 1 rebuilt document, 1 transfer and 1 missing holder", status, marks)

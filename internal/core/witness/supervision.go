@@ -41,6 +41,9 @@ type supervisor struct {
 
 	nextDroppedWipeTime reactor.Instant
 
+	nextFormerHolderTime   reactor.Instant
+	formerHolderCheckCount int
+
 	unresponsiveHolders []protocol.PeerID // A notice to them has failed since the last forwarding.
 	nextForwardingTime  reactor.Instant
 	forwardingCount     int
@@ -54,6 +57,7 @@ func (s *supervisor) superviseHolders() {
 	s.sendWipeNotices()
 	s.sendDroppedWipeNotices()
 	s.forwardWipeNotices()
+	s.checkFormerHolders()
 	s.probeTransfers()
 	for _, holder := range s.leader.GetLedger().GetDisputes().ListHolders() {
 		if s.table.Orders.IsRevoked(holder) {
