@@ -30,6 +30,54 @@ var placementMutations = []mutation{
 		original: "case code == protocol.CodeIneligible &&", replacement: "case false &&",
 	},
 	{
+		name: "handoffs ignore their class", file: "core/holder/offer.go", tests: "ClassesSpread/20",
+		original: "pool.PreferClasses(outgoing.class.Slots)", replacement: "",
+	},
+	{
+		name: "a class excludes other peers", file: "core/placement/pool.go", tests: "DocumentsLeaveAClass",
+		original: "return candidate, isAllowed\n", replacement: "return candidate, isAllowed && !candidate.IsOutsideClass\n",
+	},
+	{
+		name: "parity stays on its encoder during a pause", file: "core/holder/batch_policy.go", tests: "OnlyLeavesItsEncoder",
+		original: "b.hold.isDisplaced = true", replacement: "",
+	},
+	{
+		name: "parity starts beside the documents of an evacuation", file: "core/holder/schedule.go", tests: "DocumentsLeaveBeforeParity",
+		original: "return !isStuck &&", replacement: "return false && !isStuck &&",
+	},
+	{
+		name: "parity keeps its space", file: "core/holder/holder.go", tests: "ParityYieldsToRotation",
+		original: "h.Receiver.displaceParity()", replacement: "",
+	},
+	{
+		name: "a refused document claims no space", file: "core/holder/admission.go", tests: "ParityYieldsToALargeDocument",
+		original: "r.claimSpace(offer)", replacement: "",
+	},
+	{
+		name: "parity without a receiver keeps a peer in danger", file: "core/holder/parity_space.go", tests: "NoPeerHasRoomForParity",
+		original: "return s.isEvacuationAnnounced() ||", replacement: "return false ||",
+	},
+	{
+		name: "a plain stop releases parity", file: "core/holder/parity_space.go", tests: "StoppingPeerKeepsParity",
+		original: "return s.isEvacuationAnnounced() ||", replacement: "return s.isEvacuating() ||",
+	},
+	{
+		name: "parity on which a document depends is admitted as any other", file: "core/holder/parity_space.go", tests: "ParityOnWhichADocumentDepends",
+		original: "held.isRetained = true", replacement: "_ = held",
+	},
+	{
+		name: "new parity fills the reserve", file: "core/holder/admission.go", tests: "NewParityStays",
+		original: "offer.Kind == protocol.KindParity && !offer.IsRepair", replacement: "false",
+	},
+	{
+		name: "damaged parity keeps a peer in danger", file: "core/holder/scrubber.go", tests: "DamagedParityDoesNotKeep",
+		original: "s.releaseDamagedParity()", replacement: "",
+	},
+	{
+		name: "the leader expects parity to move in each epoch", file: "core/witness/notifications.go", tests: "OncePerParityEpoch",
+		original: "s.epochs[kind]+", replacement: "s.epochs[kind*0]+",
+	},
+	{
 		name: "slow receiver never abandoned", file: "core/bandwidth/transfer.go", tests: "SlowReceiver",
 		original: "t.stream.Cancel()", replacement: "",
 	},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 // spaceShape has 10 holders. With documents of spaceDocumentSize each has about 2 MB of documents, and as much parity.
@@ -177,5 +178,35 @@ func TestDamagedParityDoesNotKeepAPeerInDanger(t *testing.T) {
 		evacuating.disk.corruptCopy(keys[slices.IndexFunc(keys, func(key copyKey) bool { return key.object.IsParity() })])
 		evacuating.setState(protocol.PeerDanger)
 		c.waitForCondition(30*time.Second, "the disk is empty", func() bool { return len(evacuating.disk.copies) == 0 })
+	})
+}
+
+func TestLargeParityMakesNoDocumentLate(t *testing.T) {
+	t.Parallel()
+	testassert.SkipIfShort(t)
+	const largeSize = 32 << 20
+	size := createHomeShape(0.3)
+	size.Parity, size.peerCount, size.objectCount = true, 9, size.objectCount/2
+	runOneSeed(t, size, func(c *cluster) {
+		large := c.objects[0]
+		c.objects = c.objects[1:]
+		c.Conditions.MaxLatency = 80 * time.Millisecond
+		for batch := range slices.Chunk(c.objects, 1) {
+			c.runOperations(1, func(cl *client, _ int, done func()) { cl.storeObjects(batch, homeDocumentSize, false, done) })
+		}
+		c.RunFor(4 * c.epoch)
+		c.runOperations(1, func(cl *client, _ int, done func()) {
+			cl.storeObjects([]protocol.ObjectID{large}, largeSize, false, done)
+		})
+		storedAt := c.GetNow()
+		c.waitForCondition(10*time.Minute, "the large document is protected", func() bool {
+			for _, id := range c.objects {
+				holdDuration := c.GetNow() - c.oracle.objects[id].heldSince
+				c.assertTrue(holdDuration <= c.epoch+15*time.Second, "document %s has been held for %s", id, holdDuration)
+			}
+			record, _ := c.oracle.groups[c.getGroup(large)].ledger.GetProtectedRecord(large)
+			return record.IsProtected
+		})
+		t.Logf("the large document is protected after %s", c.GetNow()-storedAt)
 	})
 }

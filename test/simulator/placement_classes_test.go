@@ -15,6 +15,12 @@ import (
 // classShape has 96 documents in one group, and enough peers that the classes do not all overlap.
 var classShape = shape{Parity: true, peerCount: 19, groupCount: 1, witnessCount: 3, objectCount: 96, clientCount: 1, epoch: 20 * time.Second}
 
+// runOneSeed is runScript for a script that takes long, and averages over many objects by itself.
+func runOneSeed(t *testing.T, size shape, script func(*cluster)) {
+	t.Helper()
+	testassert.RequireNoError(t, runScenario(1, getTraceOutput(), func(*simnet.World) shape { return size }, script).Err)
+}
+
 // observeHandoffs calls observe once for each PrepareHandoff that a holder sends.
 func (c *cluster) observeHandoffs(observe func(sender *host, handoff *protocol.PrepareHandoff)) {
 	isSeen := map[[2]any]bool{}
@@ -123,7 +129,7 @@ func TestClassesSpreadTheShardsOfAStripe(t *testing.T) {
 			size := shape{Parity: true, peerCount: test.peerCount, witnessCount: 5, clientCount: 3, epoch: time.Minute}
 			size.objectCount = documentsPerPeer * size.peerCount
 			size.groupCount = size.objectCount / documentsPerGroup
-			testassert.RequireNoError(t, runScenario(1, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
+			runOneSeed(t, size, func(c *cluster) {
 				c.loadProtectedObjects(smallObjectSize)
 				c.RunFor(3 * c.epoch)
 				var handoffCounts, copyCounts [2]float64
@@ -166,7 +172,7 @@ func TestClassesSpreadTheShardsOfAStripe(t *testing.T) {
 				c.assertTrue(fullestShare < 2, "the fullest peer has %.2f times the mean, expected below 2", fullestShare)
 				c.assertTrue(batchSize >= documentsPerPeer/12/2, "a batch has %.1f documents, expected at least half of the limit of %d", batchSize, documentsPerPeer/12)
 				c.assertTrue(visitedCount >= 4.5, "a document visits %.1f peers, expected at least 4.5", visitedCount)
-			}).Err)
+			})
 		})
 	}
 }

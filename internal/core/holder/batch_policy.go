@@ -245,6 +245,9 @@ func (p *batchPolicy) getRemainingHoldDuration(b *batch) time.Duration {
 // isMergeable reports whether two transfers of size bytes fit one handoff.
 func (p *batchPolicy) isMergeable(size int64) bool { return size <= p.link.GetBatchSize()/2 }
 
+// isOversized reports whether a handoff of size bytes would stream much longer than any batch of small objects.
+func (p *batchPolicy) isOversized(size int64) bool { return size > 2*p.link.GetBatchSize() }
+
 func (p *batchPolicy) getSizeLimit(head *batch) int64 {
 	return min(p.link.GetBatchSize(), cmp.Or(head.retry.sizeLimit, math.MaxInt64))
 }

@@ -101,11 +101,11 @@ func (s *Sender) finishUnplacedParity(outgoing *handoff) {
 func (s *Sender) releaseParity(outgoing *handoff) {
 	callGroup(s.localPeer, outgoing.group.id, &protocol.ReleaseParity{Copies: getRefs(outgoing.copies)}, commandTimeout, func(_ *protocol.Done, err error) {
 		if err == nil {
+			// The other copies of these batches follow at once, in handoffs of the usual size. A repeated release keeps its backoff.
+			outgoing.skipsBackoff = !outgoing.copies[0].isRetained
 			for _, held := range outgoing.copies {
 				held.isRetained = true
 			}
-			// The other copies of these batches follow at once, in handoffs of the usual size.
-			outgoing.skipsBackoff = true
 			outgoing.copies[0].batch.retry.sizeLimit = 0
 		}
 		s.finishHandoff(outgoing, phaseUnconfirmed)
