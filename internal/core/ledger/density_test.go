@@ -124,3 +124,79 @@ func BenchmarkFullScale(b *testing.B) {
 		})
 	}
 }
+
+// protectDocuments puts the documents into full stripes, as far as their slots permit.
+func (a *rotatedArchive) protectDocuments() {
+	var queues [protocol.SlotCount][]protocol.CopyRef
+	for record := range a.IterateRecords() {
+		queues[record.Label.Object.GetSlot()] = append(queues[record.Label.Object.GetSlot()], record.Label.GetRef())
+	}
+	var plans []protocol.StripePlan
+	for half := range slices.Chunk(queues[:], protocol.MaxColumnCount) {
+		for index := range len(slices.MinFunc(half, func(left, right []protocol.CopyRef) int { return len(left) - len(right) })) {
+			plan := protocol.StripePlan{ID: 1 + protocol.StripeID(a.random.Uint64())%protocol.MaxStripeID, ParitySlots: 1<<protocol.SlotCount - 1}
+			for _, queue := range half {
+				ref := queue[index]
+				plan.Columns = append(plan.Columns, protocol.ColumnPlan{Slot: ref.Object.GetSlot(), Object: ref.Object, Version: ref.Version, Key: protocol.MemberKey(a.drawBytes(32))})
+				plan.ParitySlots &^= 1 << ref.Object.GetSlot()
+			}
+			plans = append(plans, plan)
+		}
+	}
+	for chunk := range slices.Chunk(plans, protocol.MaxBatchCount/protocol.SpareShardCount) {
+		a.deriveAndDisperse(chunk)
+	}
+}
+
+func (a *rotatedArchive) deriveAndDisperse(plans []protocol.StripePlan) {
+	transfer := a.applyEncoded(witnessPeer, &protocol.PrepareDerivation{Encoder: encoder, GroupCount: 1, Stripes: plans}).(*protocol.Prepared).Transfer
+	commit, batches := &protocol.Commit{Transfer: transfer}, map[protocol.Slot][]protocol.CopyRef{}
+	for _, id := range a.transfers.FindTransfer(transfer).Objects {
+		commit.Objects = append(commit.Objects, protocol.VerifiedObject{Object: id, Digest: protocol.Digest(a.drawBytes(32))})
+		batches[id.GetSlot()] = append(batches[id.GetSlot()], protocol.CopyRef{Object: id, Transfer: transfer})
+	}
+	a.applyEncoded(encoder, commit)
+	for _, copies := range batches {
+		a.runTransfer(encoder, &protocol.PrepareHandoff{Receiver: protocol.PeerID(a.random.Uint64()), Copies: copies})
+	}
+}
+
+// The test is not parallel, because it measures the heap of the whole process. The collector adds a tenth, and the target is 450 resident bytes.
+func TestBytesPerProtectedDocument(t *testing.T) {
+	const documentCount, heapLimit, snapshotLimit = 100_000, 450 * 10 / 11, 260
+	before := getLiveHeapSize()
+	a := newRotatedArchive(documentCount, fullScaleBatchLength)
+	a.protectDocuments()
+	a.batches = nil
+	heapSize, snapshotSize := (getLiveHeapSize()-before)/documentCount, len(a.EncodeSnapshot())/documentCount
+	t.Logf("a document has %d bytes on the heap and %d in a snapshot, with %d unstriped", heapSize, snapshotSize, a.stripes.GetUnstripedCount())
+	if heapSize > heapLimit || snapshotSize > snapshotLimit || a.stripes.GetUnstripedCount() > documentCount/30 {
+		t.Errorf("expected at most %d and %d bytes, and nearly every document in a stripe", heapLimit, snapshotLimit)
+	}
+}
+
+func BenchmarkProtectedGroup(b *testing.B) {
+	a := newRotatedArchive(100_000, fullScaleBatchLength)
+	a.protectDocuments()
+	encoded := a.EncodeSnapshot()
+	for name, run := range map[string]func(){
+		"Rotate":         a.rotateBatches,
+		"BeginSnapshot":  func() { a.BeginSnapshot().Cancel() },
+		"DecodeSnapshot": func() { _, _ = DecodeSnapshot(encoded) },
+		"CompleteStatus": func() {
+			a.stripes.CompleteStatus(a.GetStatus(&protocol.GetGroupStatus{IncludeHolders: true}, 0, time.Minute), true, nil)
+		},
+		"MarkAndUnmark": func() {
+			_, holder := a.records.FindRecordedCopy(a.batches[0][0])
+			a.stripes.MarkHolders(&protocol.MarkHolders{Missing: []protocol.PeerID{holder}})
+			a.stripes.UnmarkHolders(holder)
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				run()
+			}
+		})
+	}
+}

@@ -127,7 +127,7 @@ func (l *Ledger) getCopyStatus(ref protocol.CopyRef, current *records.Object) pr
 		return protocol.CopyStatusCurrent
 	}
 	if pending := l.transfers.FindTransfer(ref.Transfer); pending != nil {
-		if pending.IsStore() || len(pending.KeptLabels) > 0 || current != nil && current.Handoff == pending.ID || pending.HasPendingOutput(ref.Object) {
+		if pending.IsStore() || len(pending.KeptLabels) > 0 || current != nil && pending.IsAttached(current) || pending.HasPendingOutput(ref.Object) {
 			return protocol.CopyStatusPending
 		}
 	}

@@ -14,16 +14,16 @@ import (
 	"custody/internal/protocol"
 )
 
-// Object is the fixed-size part of a record: 112 bytes without pointers. Its address is stable until RemoveObject.
+// Object is the fixed-size part of a record: 104 bytes without pointers. Its address is stable until RemoveObject.
 // Only the methods of Table may change Label, Epoch and Damage, because totals and running snapshots depend on them.
 type Object struct {
 	Label         protocol.Label
 	Epoch         uint64
-	Handoff       protocol.TransferID // The pending handoff or derivation, or zero. Package transfers maintains it.
-	Stripe        StripeIndex         // The newest stripe that has the object as a shard, or zero. Package stripes maintains it.
-	history       historyIndex        // Zero only in a free object.
-	successor     Index               // A hint for Cursor, which is not replicated state.
-	detailsBlock  blockIndex          // Zero if the record has neither a name nor attributes.
+	Handoff       uint32       // Identifies the pending handoff or derivation, or is zero. Package transfers maintains it.
+	Stripe        StripeIndex  // The newest stripe that has the object as a shard, or zero. Package stripes maintains it.
+	history       historyIndex // Zero only in a free object.
+	successor     Index        // A hint for Cursor, which is not replicated state.
+	detailsBlock  blockIndex   // Zero if the record has neither a name nor attributes.
 	detailsOffset uint16
 	Damage        protocol.Code
 	kind          protocol.ObjectKind // Of Label.Object.

@@ -2,8 +2,8 @@
 package slab
 
 // pageLength is small, because a peer of a young archive has hundreds of nearly empty ledgers.
-// 36 records of 112 bytes fill Go's size class of 4 KiB, in which 32 would waste an eighth.
-const pageLength = 36
+// 39 records of 104 bytes fill Go's size class of 4 KiB.
+const pageLength = 39
 
 // Slab never allocates index 0. A value keeps its address, and a free one is zero.
 // If Value has no pointers, the garbage collector does not scan the pages. The zero Slab is empty.

@@ -87,7 +87,13 @@ func (t *Table) HasPendingStore(object protocol.ObjectID) bool { return t.storeC
 
 // HasPendingHandoff reports whether a handoff, and not a derivation, may replace the copy of a record.
 func (t *Table) HasPendingHandoff(source *records.Object) bool {
-	return source.Handoff != 0 && !t.FindTransfer(source.Handoff).IsDerivation()
+	return source.Handoff != 0 && !t.findAttached(source).IsDerivation()
+}
+
+// findAttached returns the transfer that the nonzero Handoff of a record names. That is the latest position with its tag.
+func (t *Table) findAttached(source *records.Object) *Transfer {
+	applied := protocol.TransferID(t.getApplied())
+	return t.FindTransfer(applied - (applied-protocol.TransferID(source.Handoff-1))&tagMask)
 }
 
 func (t *Table) addTransfer(added *Transfer) {
@@ -108,8 +114,8 @@ func (t *Table) releaseItem(item *protocol.StoreItem) {
 // AttachObject adds a record to a new handoff. It replaces a derivation or an earlier attempt of the same sender, and yields to any other handoff.
 func (t *Table) AttachObject(opened *Transfer, index int, target *records.Object) {
 	isAvailable := target.Handoff == 0
-	if !isAvailable && target.Handoff != opened.ID {
-		earlier := t.FindTransfer(target.Handoff)
+	if !isAvailable && !opened.IsAttached(target) {
+		earlier := t.findAttached(target)
 		isAvailable = earlier.IsDerivation() || earlier.Sender == opened.Sender && earlier.Attempt.IsLess(opened.Attempt)
 	}
 	if !isAvailable || opened.KeptLabels != nil && opened.isRepeated(index) {
@@ -147,7 +153,7 @@ func (t *Table) CloseTransfer(closed *Transfer) {
 		t.releaseItem(item)
 	}
 	for _, target := range closed.handoffObjects {
-		if target != nil && target.Handoff == closed.ID {
+		if target != nil && closed.IsAttached(target) {
 			target.Handoff = 0
 		}
 	}
@@ -183,7 +189,7 @@ func (t *Table) cancelObject(pending *Transfer, index int) {
 // CancelHandoff removes an object from its pending handoff or derivation, if it has one.
 func (t *Table) CancelHandoff(target *records.Object) {
 	if target.Handoff != 0 {
-		pending := t.FindTransfer(target.Handoff)
+		pending := t.findAttached(target)
 		t.cancelObject(pending, slices.Index(pending.handoffObjects, target))
 	}
 }

@@ -99,8 +99,17 @@ func (t *Transfer) HasPendingKey(index int, key protocol.RequestID) bool {
 // GetHandoffObject returns the record whose copy the transfer replaces at index, or nil.
 func (t *Transfer) GetHandoffObject(index int) *records.Object { return t.handoffObjects[index] }
 
+// tagMask selects the bits of a position that records.Object.Handoff has room for. No transfer stays pending for 2^31 entries.
+const tagMask = 1<<31 - 1
+
+// getTag returns the value of records.Object.Handoff that names the transfer, which is never zero.
+func (t *Transfer) getTag() uint32 { return uint32(t.ID&tagMask) + 1 }
+
+// IsAttached reports whether the transfer may still replace the copy of a record.
+func (t *Transfer) IsAttached(target *records.Object) bool { return target.Handoff == t.getTag() }
+
 func (t *Transfer) attachObject(index int, target *records.Object) {
-	t.handoffObjects[index], target.Handoff = target, t.ID
+	t.handoffObjects[index], target.Handoff = target, t.getTag()
 }
 
 // AttachQuarantinedCopy makes the handoff move a version that has no record, and so needs its own label.
