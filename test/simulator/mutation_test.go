@@ -21,6 +21,8 @@ type mutation struct {
 	name, file, original, replacement string
 	// tests selects the tests that must catch the bug. Empty means the random seeds.
 	tests string
+	// unitPackage, unless empty, is the package below internal that has those tests, instead of the simulator.
+	unitPackage string
 	// ignoresTimelineIDs is set for a rule that only the copies of earlier releases need. The test then runs with withoutTimelineIDs.
 	ignoresTimelineIDs bool
 }
@@ -46,7 +48,7 @@ func writeCombinedOverlay(t *testing.T, applied ...mutation) string {
 }
 
 var mutations = slices.Concat(
-	formatMutations, holderMutations, ledgerMutations, multiraftMutations, placementMutations, recoveryMutations, repairMutations, routingMutations, witnessMutations,
+	formatMutations, holderMutations, ledgerMutations, multiraftMutations, placementMutations, recoveryMutations, repairMutations, routingMutations, stripeMutations, witnessMutations,
 )
 
 // writeOverlay returns the path of a go build overlay that applies the mutation.
@@ -80,6 +82,14 @@ func TestEachMutationMatchesTheSourceOnce(t *testing.T) {
 	}
 }
 
+// expectUnitTestFailure requires a failed test, which a build error is not.
+func (m mutation) expectUnitTestFailure(t *testing.T) {
+	command := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "../../internal/"+m.unitPackage, "-run", m.tests)
+	if output, err := command.CombinedOutput(); !strings.Contains(string(output), "--- FAIL") {
+		t.Fatalf("%s did not catch the bug: exit error %v, output:\n%s", m.tests, err, output)
+	}
+}
+
 func TestMutationsAreCaught(t *testing.T) {
 	t.Parallel()
 	if !*runsMutations {
@@ -89,6 +99,10 @@ func TestMutationsAreCaught(t *testing.T) {
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
+			if m.unitPackage != "" {
+				m.expectUnitTestFailure(t)
+				return
+			}
 			tests := m.tests
 			if tests == "" {
 				tests = "TestSeeds"

@@ -1,0 +1,150 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/core/recovery"
+	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+)
+
+func (c *cluster) runRecovery(options recovery.Options) recovery.Result {
+	options.AcceptsLoss = true
+	return c.startRecovery(c.findRunningHost(), options).requireThrough(recovery.StepReport).getResult()
+}
+
+func (c *cluster) countDocumentsOn(holders ...*host) (count int64) {
+	for _, id := range c.objects {
+		if slices.Contains(holders, c.getHolder(id)) {
+			count++
+		}
+	}
+	return count
+}
+
+// spreadFullStripes leaves the documents on many holders, where they stay.
+func (c *cluster) spreadFullStripes() {
+	c.loadFullStripes(smallObjectSize)
+	c.RunFor(2 * c.epoch)
+	c.setRotationPaused(true)
+	c.RunFor(5 * time.Second)
+	c.waitForFullProtection(1)
+}
+
+func TestRecoveryRebuildsTheDocumentsOfLostHoldersOnlyWithConsent(t *testing.T) {
+	t.Parallel()
+	runScript(t, repairShape, func(c *cluster) {
+		c.spreadFullStripes()
+		holders := []*host{c.getHolder(c.objects[0]), c.getHolder(c.objects[8])}
+		lostCount := c.countDocumentsOn(holders...)
+		c.destroyWitnesses(c.listWitnesses()[0])
+		for _, h := range slices.Compact(holders) {
+			h.destroyHost()
+		}
+		result := c.runRecovery(recovery.Options{})
+		foundCount := len(c.objects) - int(lostCount)
+		c.assertTrue(result.IsFinished && result.DecodableCount == lostCount && result.UnrecoveredCount == lostCount && result.NamelessCount == 0 &&
+			max(result.FoundObjectCount, result.AdoptedCount) <= foundCount && len(result.KeptRecords) == 0,
+			"the result is %+v, expected that %d documents await consent", result, lostCount)
+		c.RunFor(10 * c.epoch)
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.assertTrue(c.getCommittedParityStatus().RebuiltCount == 0, "a document was rebuilt without consent")
+
+		result = c.runRecovery(recovery.Options{AcceptsDecoded: true})
+		c.assertTrue(result.DecodedCount == lostCount && result.DecodableCount+result.UnrecoveredCount == 0, "the result is %+v, expected %d decoded documents", result, lostCount)
+		c.assertAllDocumentsAreRead()
+		c.setRotationPaused(false)
+		c.waitForFullProtection(20)
+		c.checkConvergence()
+	})
+}
+
+func TestRecoveryDecodesNoDocumentThatItsLostEntriesHaveDeleted(t *testing.T) {
+	t.Parallel()
+	runScript(t, repairShape, func(c *cluster) {
+		c.spreadFullStripes()
+		_, followers := c.getRoles()
+		deleted, removeCut := c.oracle.objects[c.objects[0]].record.Label, c.isolateHosts(followers[0])
+		c.assertResult(c.deleteFirstObject(), resultOK)
+		c.RunFor(2 * time.Second)
+		c.destroyWitnesses(followers[0])
+		removeCut()
+		result := c.runRecovery(recovery.Options{})
+		c.assertTrue(result.DecodableCount == 1, "the result is %+v, expected that the deleted document awaits consent", result)
+		c.RunFor(10 * c.epoch)
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.assertTrue(len(c.listIntactCopies(deleted)) == 0, "the deleted document has a copy again")
+	})
+}
+
+func TestParityWaitsForTheOnlySurvivorThatKnowsItsStripes(t *testing.T) {
+	t.Parallel()
+	runScript(t, repairShape, func(c *cluster) {
+		c.orderParity(false)
+		c.storeInBatches(smallObjectSize)
+		c.RunFor(2 * c.epoch)
+		c.setRotationPaused(true)
+		c.RunFor(5 * time.Second)
+		_, followers := c.getRoles()
+		stale, fresher := followers[0], followers[1]
+		removeCut := c.isolateHosts(stale)
+		c.orderParity(true)
+		c.waitForFullProtection(2)
+		c.RunFor(2 * time.Second)
+		c.assertTrue(c.isWitness(stale, 0) && stale.node.Witness.GetLedger(0).GetStripes().GetStripeCount() == 0, "witness %s was replaced, or knows a stripe", stale)
+		encoded := c.getCommittedParityStatus()
+		fresher.crashPeer(false)
+		c.destroyWitnesses(stale, fresher)
+		c.getHolder(c.objects[0]).destroyHost()
+		removeCut()
+		c.startRecovery(stale, recovery.Options{AcceptsStale: true}).requireThrough(recovery.StepBootstrap)
+		c.assertTrue(!c.runRecovery(recovery.Options{}).IsOpen, "the group has opened without its awaited witness")
+		c.RunFor(10 * time.Minute)
+		fresher.startPeer()
+		c.waitUntilOpen()
+		c.runRecovery(recovery.Options{})
+		c.RunFor(time.Minute)
+		result := c.runRecovery(recovery.Options{AcceptsDecoded: true})
+		c.assertTrue(result.DecodedCount > 0 && result.UnrecoveredCount == 0, "the result is %+v, expected that the parity of %+v decodes every lost document", result, encoded)
+		c.assertAllDocumentsAreRead()
+	})
+}
+
+func TestParityThatRestoredWitnessesHaveLostDisputesNothing(t *testing.T) {
+	t.Parallel()
+	size := repairShape
+	size.lacksMonitors = true
+	for _, entryCount := range []int{0, 200} {
+		runScript(t, size, func(c *cluster) {
+			c.orderParity(false)
+			c.setRotationPaused(true)
+			c.storeInBatches(smallObjectSize)
+			c.RunFor(5 * time.Minute)
+			backups := c.backUpWitnesses()
+			c.orderParity(true)
+			c.waitForFullProtection(3)
+			c.restoreAfterPowerFailure(backups, entryCount)
+			c.RunFor(20 * time.Minute)
+			status, err := requestGroup[*protocol.GroupStatus](c, c.clients[0], &protocol.GetGroupStatus{})
+			c.assertNoError(err)
+			rowCount := 0
+			for _, h := range c.hosts {
+				rowCount += len(slices.DeleteFunc(h.disk.listCopyKeys(), func(key copyKey) bool { return !key.object.IsParity() }))
+			}
+			c.assertTrue(len(status.DisputeHolders) == 0 && status.Parity.UnprotectedCount == 0 && status.Parity.ObjectCount == int64(rowCount),
+				"the status is %+v and the disks have %d rows, expected no dispute, and only the rows of new stripes", status, rowCount)
+		})
+	}
+}
+
+func TestRecoveryWithParitySeeds(t *testing.T) {
+	t.Parallel()
+	drawParityShape := func(world *simnet.World) shape {
+		size := drawRecoveryShape(world)
+		size.Parity = true
+		return size
+	}
+	runEveryFifthSeed(t, drawParityShape, runRecoveryScenario)
+}
