@@ -121,4 +121,52 @@ var routingMutations = []mutation{
 		name: "newer route is fetched from any peer", file: "core/routing/viewer.go", tests: "ClientFindsTheCurrent",
 		original: "!v.reactor.IsSuspect(source.ID)", replacement: "false",
 	},
+	{
+		name: "decoding takes the sources of an unconfirmed stripe", file: "core/operation/decoder.go", tests: "OnlyTheStripeThatTheGroupConfirms",
+		original: "if stripe.ID == d.search.stripe.ID {", replacement: "if stripe.ID != 0 {",
+	},
+	{
+		name: "decoding mixes two versions", file: "core/operation/decoder.go", tests: "OnlyTheVersionThatItBegan",
+		original: "d.selection.Version != answer.Record.Label.Version:", replacement: "false:",
+	},
+	{
+		name: "redirect taken for a shard", file: "core/operation/source_search.go", tests: "FollowsSourcesThatMove",
+		original: "if err == nil && header.Holder == shard.Holder && header.Length == s.length {", replacement: "if err == nil {",
+	},
+	{
+		name: "moved source is not followed", file: "core/operation/source_search.go", tests: "FollowsSourcesThatMove",
+		original: "request.missCount < maxMissCount:", replacement: "false:",
+	},
+	{
+		name: "late source is not hedged", file: "core/operation/source_search.go", tests: "NorForAPausedSource",
+		original: "s.askShards(2 * (s.neededCount - len(s.sources)))", replacement: "",
+	},
+	{
+		name: "wrong bytes count against no source", file: "core/operation/decoder.go", tests: "RejectedBytes",
+		original: "f.shardCounts[shard]++", replacement: "",
+	},
+	{
+		name: "overloaded holder causes decoding", file: "core/operation/read.go", tests: "OverloadedHolderCausesNoDecoding",
+		original: "case isOverloaded || ", replacement: "case isOverloaded && false || ",
+	},
+	{
+		name: "every late read decodes", file: "core/operation/read.go", tests: "LateHolderDecodeAtATime",
+		original: "r.client.lateDecodingCount == maxLateDecodingCount", replacement: "false",
+	},
+	{
+		name: "stripes are requested of any group", file: "core/operation/read.go", tests: "UnstripedDocumentAsksForNoStripe",
+		original: "r.direct.location.IsStriped && ", replacement: "",
+	},
+	{
+		name: "hint has a member key", file: "core/witness/local_reads.go", tests: "OnlyAReaderGetsHints",
+		original: "layout.Shards[index].Key = protocol.MemberKey{}", replacement: "_ = index",
+	},
+	{
+		name: "peer gets the hint of a stripe", file: "core/witness/local_reads.go", tests: "OnlyAReaderGetsHints",
+		original: " && protocol.Authorize(caller, &protocol.GetStripes{}) == nil", replacement: "",
+	},
+	{
+		name: "postponed delete is refused without a withdrawal", file: "core/operation/deletion.go", tests: "PostponedWrites",
+		original: "r.withdrawCommand(err)", replacement: "r.command = nil\nr.endRun(err)",
+	},
 }

@@ -1,0 +1,58 @@
+package harness
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"custody/client"
+	"custody/internal/protocol"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+// GetParityOptions describes an archive with one group, about one holder for each placement class, and no rotation.
+// At its epoch no document is rebuilt during a test merely because its holder is away.
+func GetParityOptions() testcluster.Options {
+	return testcluster.Options{Parity: true, PeerCount: 20, GroupCount: 1, Epoch: time.Minute, PausesRotation: true}
+}
+
+// ListNamesOfDistinctClasses returns count names below prefix that can share a stripe.
+func ListNamesOfDistinctClasses(archive *client.Client, prefix string, count int) (names []string) {
+	var classes protocol.SlotSet
+	for index := 0; len(names) < count; index++ {
+		name := fmt.Sprintf("%s/%d", prefix, index)
+		if class := archive.GetObjectID(name).GetSlot(); !classes.HasSlot(class) {
+			classes.AddSlot(class)
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// StoreProtectedDocuments returns once parity protects every document.
+func StoreProtectedDocuments(t *testing.T, cluster *testcluster.Cluster, documents testcluster.Documents) {
+	t.Helper()
+	waiter := cluster.Client.NewProtectionWaiter()
+	for _, name := range documents.ListNames() {
+		waiter.Add(testassert.RequireValue(cluster.Client.Put(t.Context(), name, bytes.NewReader(documents[name]), client.PutOptions{})))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	if stranded, err := waiter.Wait(ctx); err != nil || len(stranded) > 0 {
+		t.Fatalf("the wait for protection ended with %d stranded documents and error %v, expected neither", len(stranded), err)
+	}
+}
+
+// ListHolders returns the distinct holders of the named documents.
+func ListHolders(cluster *testcluster.Cluster, names ...string) (holders []*testcluster.Peer) {
+	for _, name := range names {
+		if holder := cluster.GetHolder(name); !slices.Contains(holders, holder) {
+			holders = append(holders, holder)
+		}
+	}
+	return holders
+}
