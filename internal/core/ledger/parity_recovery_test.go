@@ -128,15 +128,15 @@ func TestMemberThatNoLongerMatchesItsRecordLosesItsKey(t *testing.T) {
 }
 
 func TestMemberWithAnotherDigestLosesItsKey(t *testing.T) {
-	f := newFixture(t)
+	f, witness := newFixture(t), protocol.Member{Peer: peerC, Replica: 3}
 	f.RaiseFormat(protocol.FormatVersioned)
-	forked, store := f.cloneFixture(), f.newStore(peerA, slotNames[0])
-	store.Items[0].Digest = protocol.Digest{1}
-	f.applyCommand(peerA, &protocol.Commit{Transfer: f.prepareStore(store), IsVerified: true})
-	forked.storeMembers(8)
-	forked.establishStripe(1)
+	f.storeMembers(8)
+	other := f.cloneFixture()
+	other.establishStripe(1)
 	f.beginGeneration()
-	f.mergeLedger(forked, UnconfirmedLog{})
+	page := other.CreateMergePages(witness, UnconfirmedLog{})[0]
+	page.Objects[len(page.Objects)-1].Stripes[0].Members[0].Label.Digest = protocol.Digest{1} // Two timelines can give one version different contents.
+	f.applyCommand(witness.Peer, page)
 	expectEqual(t, "presence of the keys", [2]bool{f.hasKey(1, 0), f.hasKey(1, 1)}, [2]bool{false, true})
 }
 
