@@ -17,11 +17,11 @@ read_counters() {
 		awk -v bytes="$(awk '$1 == "lo:" { print $2 }' /proc/net/dev)" '{ cpu += $1; switches += $3 } END { printf "%.0f %.0f %.0f", bytes, switches, cpu }'
 }
 
-# Prints the mean over the peers whose witness log has more than a header, in KiB.
+# Prints the mean over the peers whose witness log has a ledger, in KiB. The log of a monitor compresses to a few KiB.
 read_witness_memory() {
 	for pid in $(pgrep -P $!); do
 		data_directory=$(tr '\0' '\n' <"/proc/$pid/cmdline" | grep -m 1 "^$directory")
-		if [ -n "$(find "$data_directory" -name witness.log -size +16k)" ]; then grep RssAnon "/proc/$pid/status"; fi
+		if [ "$(head -c 1M "$data_directory/witness/witness.log" | gzip -1 | wc -c)" -gt 65536 ]; then grep RssAnon "/proc/$pid/status"; fi
 	done | awk '{ sum += $2 } END { if (NR) print int(sum / NR) }'
 }
 

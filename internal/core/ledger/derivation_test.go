@@ -256,7 +256,7 @@ func TestRebuildNeedsALostCopyAndItsDigest(t *testing.T) {
 	expectEqual(t, "handoff count", f.getParityStatus().HandoffCount, 0)
 
 	holder := former.GetHolder()
-	f.applyCommand(witnessPeer, &protocol.ConfirmWipes{Copies: []protocol.CopyRef{former.Label.GetRef()}})
+	expectEqual(t, "number of wipes that the leader would repeat to the lost holder", len(f.GetUnconfirmedWipes()), 0)
 	f.applyCommand(witnessPeer, &protocol.ClearFormerHolder{Holder: holder, LastRebuild: protocol.Position(expected.Transfer)})
 	expectEqual(t, "rebuilt count after an outdated confirmation", f.getHolderLoad(holder).RebuiltCount, 1)
 	f.applyCommand(witnessPeer, &protocol.ClearFormerHolder{Holder: holder, LastRebuild: f.stripes.ListFormerHolders()[0].LastRebuild})

@@ -202,7 +202,7 @@ func (t *Table) commitOutput(target *records.Object, label protocol.Label, begin
 	if target == nil {
 		t.records.FindObject(label.Object) // The lookup tells the snapshots that are being encoded to omit the record.
 		target = t.records.InsertObject(protocol.Record{Label: label})
-	} else {
+	} else if !t.missingHolders[t.records.GetHolder(target)].IsLost { // The leader would repeat its notices to a lost holder for good.
 		t.ledger.ReleaseCopy(target)
 	}
 	if !label.Object.IsParity() {
