@@ -17,10 +17,11 @@ func newKeystream(key *protocol.MemberKey, offset int64) cipher.Stream {
 	if err != nil {
 		panic(err) // Only a wrong key length fails, and the type fixes it.
 	}
-	var counter, skipped [aes.BlockSize]byte
+	var counter [aes.BlockSize]byte
 	binary.BigEndian.PutUint64(counter[8:], uint64(offset/aes.BlockSize))
 	keystream := cipher.NewCTR(block, counter[:])
-	keystream.XORKeyStream(skipped[:], skipped[:offset%aes.BlockSize])
+	skipped := make([]byte, offset%aes.BlockSize)
+	keystream.XORKeyStream(skipped, skipped)
 	return keystream
 }
 

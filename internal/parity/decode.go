@@ -25,11 +25,10 @@ func NewMemberReader(stripe *Stripe, slot protocol.Slot, sources []Source, offse
 	if offset < 0 || length < 0 || length > column.Size-offset {
 		return nil, newInvalidError("offset %d and length %d are outside the %d bytes of the member in slot %d", offset, length, column.Size, slot)
 	}
-	transform, err := newTransform(stripe, sources, []Shard{{Slot: slot}}, length)
-	if err != nil {
+	reader := &memberReader{column: column, keystream: newKeystream(column.Key, offset), remainingCount: length}
+	if err := reader.transform.beginStripe(stripe, sources, []Shard{{Slot: slot}}, length); err != nil {
 		return nil, err
 	}
-	reader := &memberReader{transform: transform, column: column, keystream: newKeystream(column.Key, offset), remainingCount: length}
 	if length == column.Size {
 		reader.hash = sha256.New()
 	}
@@ -37,7 +36,7 @@ func NewMemberReader(stripe *Stripe, slot protocol.Slot, sources []Source, offse
 }
 
 type memberReader struct {
-	transform      *transform
+	transform      transform
 	column         Column
 	keystream      cipher.Stream
 	hash           hash.Hash // nil for a partial range.

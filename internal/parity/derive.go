@@ -29,33 +29,30 @@ var ErrWrongParity = errors.New("it was computed from intact sources")
 // other member that has a key, and checks each output that has a recorded digest. Those checks end with the last block,
 // so the caller must not commit an output unless Finish returns no error.
 //
-// A source that fails is reported as a SourceError. After any error the Deriver is unusable.
+// A source that fails is reported as a SourceError. After any error, only BeginStripe may follow. The zero value is ready for that.
 type Deriver struct {
-	transform      *transform
-	sinks          []*shardSink
+	transform      transform
+	sinks          []shardSink
+	hashes         []hash.Hash // For the sinks of any stripe.
 	outputCount    int
 	remainingCount int64
 }
 
-// NewDeriver needs as many sources, together with the fillers that still have their keys, as the stripe has columns.
-func NewDeriver(stripe *Stripe, sources []Source, outputs []Output) (*Deriver, error) {
+// BeginStripe abandons any previous stripe. It needs as many sources, together with the fillers that still have their keys, as the stripe has columns.
+func (d *Deriver) BeginStripe(stripe *Stripe, sources []Source, outputs []Output) error {
 	if err := stripe.validateLayout(); err != nil {
-		return nil, err
+		return err
 	}
 	sources = appendFillers(stripe, slices.Clip(sources))
-	sinks, err := createSinks(stripe, sources, outputs)
-	if err != nil {
-		return nil, err
+	if err := d.createSinks(stripe, sources, outputs); err != nil {
+		return err
 	}
-	var targets []Shard
-	for _, sink := range sinks[len(sources):] {
-		targets = append(targets, sink.shard)
+	targets := make([]Shard, 0, protocol.MaxColumnCount+protocol.SlotCount)
+	for index := range d.sinks[len(sources):] {
+		targets = append(targets, d.sinks[len(sources)+index].shard)
 	}
-	transform, err := newTransform(stripe, sources, targets, stripe.Length)
-	if err != nil {
-		return nil, err
-	}
-	return &Deriver{transform: transform, sinks: sinks, outputCount: len(outputs), remainingCount: stripe.Length}, nil
+	d.outputCount, d.remainingCount = len(outputs), stripe.Length
+	return d.transform.beginStripe(stripe, sources, targets, stripe.Length)
 }
 
 // Advance reads the next byteCount bytes of each source, and writes that range of each output.
@@ -68,7 +65,8 @@ func (d *Deriver) Advance(byteCount int64) error {
 		if err := d.transform.computeBlock(byteCount); err != nil {
 			return err
 		}
-		for index, sink := range d.sinks {
+		for index := range d.sinks {
+			sink := &d.sinks[index]
 			if err := sink.consumeBlock(d.transform.blocks[index]); err != nil {
 				return fmt.Errorf("write %s: %w", sink.shard, err)
 			}
@@ -84,7 +82,8 @@ func (d *Deriver) Finish() ([]protocol.Digest, error) {
 	}
 	// The sources come first, because a wrong source also makes the computed shards wrong.
 	sourceCount := len(d.transform.sources)
-	for index, sink := range d.sinks {
+	for index := range d.sinks {
+		sink := &d.sinks[index]
 		if err := sink.verifyContents(); err != nil && index < sourceCount {
 			return nil, &SourceError{sink.shard, err}
 		} else if err != nil {
@@ -93,7 +92,7 @@ func (d *Deriver) Finish() ([]protocol.Digest, error) {
 	}
 	digests := make([]protocol.Digest, d.outputCount)
 	for index := range digests {
-		digests[index] = d.sinks[sourceCount+index].getDigest()
+		digests[index] = d.sinks[sourceCount+index].actual
 	}
 	return digests, nil
 }
@@ -107,38 +106,33 @@ func appendFillers(stripe *Stripe, sources []Source) []Source {
 	return sources
 }
 
-// createSinks returns a sink for each source, then for each output, and then for each other member with a key.
-func createSinks(stripe *Stripe, sources []Source, outputs []Output) ([]*shardSink, error) {
-	var all []Output
+// createSinks makes a sink for each source, then for each output, and then for each other member with a key.
+func (d *Deriver) createSinks(stripe *Stripe, sources []Source, outputs []Output) error {
+	d.sinks = d.sinks[:0]
 	for _, source := range sources {
 		if _, isRecorded := stripe.ParityDigests[source.Shard.Slot]; source.Shard.IsParity && !isRecorded {
-			return nil, newInvalidError("source %s has no recorded digest", source.Shard)
+			return newInvalidError("source %s has no recorded digest", source.Shard)
 		}
-		all = append(all, Output{source.Shard, io.Discard})
+		d.sinks = append(d.sinks, shardSink{shard: source.Shard, writer: io.Discard})
 	}
-	all = append(all, outputs...)
+	for _, output := range outputs {
+		d.sinks = append(d.sinks, shardSink{shard: output.Shard, writer: output.Writer})
+	}
 	for _, column := range stripe.Columns {
 		shard := Shard{Slot: column.Slot}
-		if column.Key != nil && !slices.ContainsFunc(all, func(output Output) bool { return output.Shard == shard }) {
-			all = append(all, Output{shard, io.Discard})
+		if column.Key != nil && !slices.ContainsFunc(d.sinks, func(sink shardSink) bool { return sink.shard == shard }) {
+			d.sinks = append(d.sinks, shardSink{shard: shard, writer: io.Discard})
 		}
 	}
-	sinks := make([]*shardSink, len(all))
-	for index, output := range all {
-		sink := &shardSink{shard: output.Shard, writer: output.Writer, hash: sha256.New(), contentCount: stripe.Length}
-		if output.Shard.IsParity {
-			sink.expected, sink.isRecorded = stripe.ParityDigests[output.Shard.Slot]
-		} else {
-			column, err := stripe.findKeyedColumn(output.Shard.Slot)
-			if err != nil {
-				return nil, err
-			}
-			sink.keystream, sink.contentCount = newKeystream(column.Key, 0), column.Size
-			sink.expected, sink.isRecorded = column.Digest, true
+	for index := range d.sinks {
+		if index == len(d.hashes) {
+			d.hashes = append(d.hashes, sha256.New())
 		}
-		sinks[index] = sink
+		if err := d.sinks[index].beginShard(stripe, d.hashes[index]); err != nil {
+			return err
+		}
 	}
-	return sinks, nil
+	return nil
 }
 
 // shardSink hashes and writes the contents of one shard: a parity row, or a column's sealed bytes.
@@ -150,8 +144,24 @@ type shardSink struct {
 	contentCount int64 // The bytes that precede the padding.
 	expected     protocol.Digest
 	isRecorded   bool
+	actual       protocol.Digest // Set by verifyContents.
 	// hasWrongPadding matters because no digest covers the padding, but the parity does, and so do the longer members that decode from it.
 	hasWrongPadding bool
+}
+
+func (s *shardSink) beginShard(stripe *Stripe, unused hash.Hash) error {
+	s.hash, s.contentCount = unused, stripe.Length
+	s.hash.Reset()
+	if s.shard.IsParity {
+		s.expected, s.isRecorded = stripe.ParityDigests[s.shard.Slot]
+		return nil
+	}
+	column, err := stripe.findKeyedColumn(s.shard.Slot)
+	if err != nil {
+		return err
+	}
+	s.keystream, s.contentCount, s.expected, s.isRecorded = newKeystream(column.Key, 0), column.Size, column.Digest, true
+	return nil
 }
 
 var zeroBlock [blockSize]byte
@@ -173,11 +183,10 @@ func (s *shardSink) consumeBlock(block []byte) error {
 	return err
 }
 
-func (s *shardSink) getDigest() protocol.Digest { return protocol.Digest(s.hash.Sum(nil)) }
-
 func (s *shardSink) verifyContents() error {
-	if actual := s.getDigest(); s.isRecorded && actual != s.expected {
-		return protocol.NewError(protocol.CodeCorrupt, "its digest is %x, expected %x", actual[:], s.expected[:])
+	s.hash.Sum(s.actual[:0])
+	if s.isRecorded && s.actual != s.expected {
+		return protocol.NewError(protocol.CodeCorrupt, "its digest is %x, expected %x", s.actual[:], s.expected[:])
 	}
 	if s.hasWrongPadding {
 		return protocol.NewError(protocol.CodeCorrupt, "its padding has a byte other than zero")

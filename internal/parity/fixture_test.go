@@ -15,16 +15,17 @@ import (
 // fixture is a stripe with all its shards.
 type fixture struct {
 	Stripe
-	sealed map[protocol.Slot][]byte
-	shards map[Shard][]byte
-	random *rand.Rand
+	sealed  map[protocol.Slot][]byte
+	shards  map[Shard][]byte
+	random  *rand.Rand
+	deriver *Deriver // Each derivation gets the memory that the previous one has left, also after a failure.
 }
 
 // newFixture encodes members of the given sizes in random slots, with fillers if they are too few.
 func newFixture(t testing.TB, seed byte, sizes ...int) *fixture {
 	t.Helper()
 	generator := rand.NewChaCha8([32]byte{seed})
-	f := &fixture{sealed: map[protocol.Slot][]byte{}, shards: map[Shard][]byte{}, random: rand.New(generator)}
+	f := &fixture{sealed: map[protocol.Slot][]byte{}, shards: map[Shard][]byte{}, random: rand.New(generator), deriver: &Deriver{}}
 	f.Length, f.ParityDigests = int64(slices.Max(sizes)), map[protocol.Slot]protocol.Digest{}
 	var members []Shard
 	for index, slot := range f.random.Perm(protocol.SlotCount)[:max(protocol.MinColumnCount, len(sizes))] {
@@ -64,8 +65,9 @@ func computeColumn(key *protocol.MemberKey, sealed []byte, offset, length int64)
 }
 
 // deriveOutputs takes two steps, of which the first ends inside a block.
-func deriveOutputs(stripe *Stripe, sources []Source, outputs []Output) ([]protocol.Digest, error) {
-	deriver, err := NewDeriver(stripe, sources, outputs)
+func (f *fixture) deriveOutputs(sources []Source, outputs []Output) ([]protocol.Digest, error) {
+	stripe, deriver := &f.Stripe, f.deriver
+	err := deriver.BeginStripe(stripe, sources, outputs)
 	for _, byteCount := range []int64{stripe.Length / 3, stripe.Length - stripe.Length/3} {
 		if err == nil {
 			err = deriver.Advance(byteCount)
@@ -123,7 +125,7 @@ func (f *fixture) deriveShards(sources, targets []Shard) (contents [][]byte, err
 	for index, target := range targets {
 		outputs = append(outputs, Output{target, &buffers[index]})
 	}
-	digests, err := deriveOutputs(&f.Stripe, f.openSources(sources, 0), outputs)
+	digests, err := f.deriveOutputs(f.openSources(sources, 0), outputs)
 	for index, digest := range digests {
 		contents = append(contents, buffers[index].Bytes())
 		if digest != sha256.Sum256(contents[index]) {

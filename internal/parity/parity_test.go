@@ -44,6 +44,18 @@ func TestEveryLossOfEightSlotsIsDecodable(t *testing.T) {
 	}
 }
 
+func TestOneDeriverServesStripesOfAnyShape(t *testing.T) {
+	var deriver Deriver
+	for seed, sizes := range [][]int{{100}, unevenSizes, {5, 5, 5, 5}, {5, 5, 5, 5, 6}, {blockSize + 1, 7}, {200}} {
+		f := newFixture(t, byte(seed), sizes...)
+		f.deriver = &deriver
+		for range 5 {
+			sources, others := f.chooseSources()
+			f.expectDerivation(t, sources, others[:1+f.random.IntN(len(others))])
+		}
+	}
+}
+
 func TestColumnIsPaddedWithZerosFromAnyOffset(t *testing.T) {
 	key, sealed := &protocol.MemberKey{1}, []byte("sealed")
 	expected := append(slices.Clone(sealed), make([]byte, 94)...)
@@ -201,7 +213,7 @@ func (failingWriter) Write([]byte) (int, error) { return 0, io.ErrClosedPipe }
 func TestDeriveReportsAFailedOutput(t *testing.T) {
 	f := newFixture(t, 9, 100)
 	sources, others := f.chooseSources()
-	_, err := deriveOutputs(&f.Stripe, f.openSources(sources, 0), []Output{{others[0], failingWriter{}}})
+	_, err := f.deriveOutputs(f.openSources(sources, 0), []Output{{others[0], failingWriter{}}})
 	testassert.RequireErrorIs(t, err, io.ErrClosedPipe)
 }
 
@@ -241,7 +253,7 @@ func BenchmarkEncode(b *testing.B) {
 		}
 		b.SetBytes(f.Length * protocol.MaxColumnCount)
 		for columns := f.listShards()[:protocol.MaxColumnCount]; b.Loop(); {
-			testassert.RequireValue(deriveOutputs(&f.Stripe, f.openSources(columns, 0), outputs))
+			testassert.RequireValue(f.deriveOutputs(f.openSources(columns, 0), outputs))
 		}
 	})
 }

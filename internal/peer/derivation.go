@@ -20,7 +20,7 @@ type derivationWriter struct {
 	firstIndexes []int
 
 	// The state of the stripe that is being computed.
-	deriver *parity.Deriver
+	deriver parity.Deriver
 	inputs  [protocol.MaxColumnCount]bytes.Reader
 }
 
@@ -108,8 +108,7 @@ func (w *derivationWriter) beginStripe(computed holder.StripeRange) (err error) 
 			return err
 		}
 	}
-	w.deriver, err = parity.NewDeriver(parity.NewJobStripe(job), sources, outputs)
-	return err
+	return w.deriver.BeginStripe(parity.NewJobStripe(job), sources, outputs)
 }
 
 func (w *derivationWriter) SyncBytes(done func([]protocol.Label, error)) {
