@@ -1,6 +1,7 @@
 package blobstore
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"custody/internal/base/fsutil"
 	"custody/internal/protocol"
@@ -187,8 +189,7 @@ func (w *BatchWriter) getKey(index int) *copyKey { return (*copyKey)(w.keys[inde
 func (w *BatchWriter) keepObject(index int, offset int64, digest protocol.Digest) {
 	label := &w.labels[index]
 	w.verified = append(w.verified, storedCopy{
-		object: label.Object, version: label.Version, digest: digest, size: int32(label.Size), key: *w.getKey(index),
-		offset: offset, slotOffset: w.reserved.slots.start + int64(len(w.verified))*slotSize,
+		object: label.Object, version: label.Version, digest: digest, size: int32(label.Size), key: *w.getKey(index), offset: offset,
 	})
 }
 
@@ -269,8 +270,11 @@ func (w *BatchWriter) SyncBytes() ([]protocol.Label, error) {
 	}
 	w.releaseBuffers()
 	w.state = stateBytesDurable
+	// The objects of a run are wiped together. With adjacent slots, that wipe rewrites few labels of other runs.
+	slices.SortStableFunc(w.verified, func(left, right storedCopy) int { return cmp.Compare(left.offset, right.offset) })
 	labels := make([]protocol.Label, len(w.verified))
 	for i := range w.verified {
+		w.verified[i].slotOffset = w.reserved.slots.start + int64(i)*slotSize
 		labels[i] = w.verified[i].getLabel(w.batch.id.transfer)
 	}
 	return labels, nil
