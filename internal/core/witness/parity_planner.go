@@ -16,6 +16,9 @@ const (
 	maxPacedEpoch = 10 * time.Minute
 	// Stores have stopped once none has ended for 1/quietDivisor of an epoch.
 	quietDivisor = 10
+	// Stores that end less than burstPause apart are a bulk load. Even full stripes then wait until they are due,
+	// because encoding costs three times as much as storing, and would slow the load on the same processors and disks.
+	burstPause = time.Second
 	// Stripes that waste space or have a deleted member are replaced every compactionEpochCount epochs. The budget covers
 	// all of a group's stripes within 7 more, so parity that depends on a deleted document is gone long before a day has passed.
 	compactionEpochCount = 6
@@ -260,9 +263,12 @@ func (p *parityPlanner) listNewDocuments() (listed []repairplan.NewDocument) {
 		if counts[isBacklog] >= maxPlannedDocumentCount && !isAwaited || table.GetAvailability(source) != stripes.Available || p.deriver.isDeferred(jobKey{document: id}) {
 			continue
 		}
-		counts[isBacklog]++
-		document := repairplan.NewDocument{Document: p.describeDocument(source), IsBacklog: isBacklog, IsDue: isAwaited || isBacklog || version <= p.dueEnd}
-		listed, isHeldBack = append(listed, document), isHeldBack || !document.IsDue
+		isDue := isAwaited || isBacklog || version <= p.dueEnd
+		isHeldBack = isHeldBack || !isDue
+		if isDue || now-p.lastStoreAt >= burstPause {
+			counts[isBacklog]++
+			listed = append(listed, repairplan.NewDocument{Document: p.describeDocument(source), IsBacklog: isBacklog, IsDue: isDue})
+		}
 	}
 	p.awaited, p.isHoldingBack, p.isPlanPending = awaited, isHeldBack, p.isPlanPending || isHeldBack
 	return listed
