@@ -54,6 +54,15 @@ func (c Controller) CheckStopped() error {
 	return err
 }
 
+// GetStoppedProcessID returns the process that is stopped at the armed step. It fails until there is one.
+func (c Controller) GetStoppedProcessID() (int, error) {
+	contents, err := os.ReadFile(c.getStoppedPath())
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(contents))
+}
+
 // Release lets the stopped peer continue.
 func (c Controller) Release() error { return os.Remove(c.getStoppedPath()) }
 
@@ -83,6 +92,11 @@ func Reach(step Step) {
 	controller := Controller(os.Getenv(directoryVariable))
 	if controller == "" || os.Rename(controller.getArmedPath(step), controller.getStoppedPath()) != nil {
 		return
+	}
+	// A failure shows as an error of GetStoppedProcessID. The file is not created, because the test may have released the step.
+	if file, err := os.OpenFile(controller.getStoppedPath(), os.O_WRONLY, 0); err == nil {
+		_, _ = file.WriteString(strconv.Itoa(os.Getpid()))
+		_ = file.Close()
 	}
 	for controller.CheckStopped() == nil {
 		time.Sleep(releasePollInterval)

@@ -28,6 +28,12 @@ const (
 	HolderWipes           Step = "wipe"
 )
 
+// The steps of a derivation, before those of the receiver.
+const (
+	EncoderReserves Step = "reserve" // The peer's event loop continues.
+	EncoderComputes Step = "compute"
+)
+
 // These steps stop no peer. While one is armed, it fails on every peer with ErrDisk.
 const (
 	HolderReadsCopy      Step = "read copy"
@@ -54,9 +60,11 @@ var insertions = []insertion{
 	{"internal/core/witness", "ProposeCommand", `breakpoint.ReachMessage("propose", command)`},
 	{"internal/core/multiraft", "handleApplied", `if applied.reply != nil { breakpoint.ReachMessage("report", applied.reply) }`},
 	{"internal/core/holder", "streamHandoff", `breakpoint.Reach(breakpoint.SenderStreams)`},
+	{"internal/core/holder", "computeWindow", `breakpoint.Reach(breakpoint.EncoderComputes)`},
 	{"internal/core/holder", "writeKeysAndCommit", `breakpoint.Reach(breakpoint.ReceiverWritesKeys)`},
 	{"internal/core/holder", "finishCommit", `breakpoint.Reach(breakpoint.ReceiverReplies)`},
 	{"internal/core/holder", "wipeCopies", `if len(copies) > 0 { breakpoint.Reach(breakpoint.HolderWipes) }`},
+	{"internal/storage/blobstore", "CreateInterleavedBatch", `breakpoint.Reach(breakpoint.EncoderReserves)`},
 	{"internal/storage/blobstore", "fillBuffer", `if breakpoint.IsArmed(breakpoint.HolderReadsCopy) { return classifyReadError(breakpoint.ErrDisk) }`},
 	{"internal/storage/blobstore", "checkPresence", `if breakpoint.IsArmed(breakpoint.HolderChecksPresence) { return classifyReadError(breakpoint.ErrDisk) }`},
 	{"internal/core/holder", "ServeColumns", `if breakpoint.IsArmed(breakpoint.SourceServesColumns) { return protocol.NewError(protocol.CodeOverloaded, "a test refuses columns") }`},

@@ -106,11 +106,18 @@ func (e *columnExchange) sendAnswer(answer holder.ReadAnswer, done func(holder.R
 		return
 	}
 	e.checkAnswer(answer)
-	if code := e.source.disk.readCopy(location.Copy); code != protocol.CodeOK {
+	code := e.source.disk.readCopy(location.Copy)
+	if code == protocol.CodeMissing && !e.cluster.oracle.lostCopies[getCopyKey(location.Copy)] {
+		code = protocol.CodeSuperseded // It was wiped while earlier columns were sent.
+	}
+	if code != protocol.CodeOK {
 		finish(holder.ReadDelivery{CopyErr: protocol.NewError(code, "copy %+v is %s", location.Copy, code), NeedsAnswer: true})
 		return
 	}
 	reply.label = e.source.disk.copies[getCopyKey(location.Copy)].label
+	if e.source.disk.sendsWrongColumns {
+		reply.label.Digest[0] ^= 1
+	}
 	e.sendBody(answer, func() { finish(e.sendReply(reply, answer.Header.Length)) })
 }
 

@@ -66,6 +66,8 @@ type disk struct {
 	quota int64 // Zero is no limit.
 	// The peer stores a wrong parity row for each of miscomputedSlots, with a valid digest of its own.
 	miscomputedSlots protocol.SlotSet
+	// sendsWrongColumns makes the peer flip a bit of each column after it has read the copy.
+	sendsWrongColumns bool
 }
 
 // diskWrite is an operation whose effects become durable independently if it is interrupted.
