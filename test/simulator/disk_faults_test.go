@@ -94,7 +94,9 @@ func TestWitnessWithAFullDiskGivesUpItsLog(t *testing.T) {
 
 func TestDamagedLogsDoNotVoteAndKeepTheirLedgers(t *testing.T) {
 	t.Parallel()
-	runScript(t, spareShape, func(c *cluster) {
+	size := spareShape
+	size.lacksMonitors = true
+	runScript(t, size, func(c *cluster) {
 		c.loadObjects(smallObjectSize)
 		c.RunFor(3 * c.epoch)
 		witnesses := c.listWitnesses()

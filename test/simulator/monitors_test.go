@@ -357,7 +357,7 @@ func TestKnownIssueRestoreOfTheMonitorsAndMostWitnessesUndoesWrites(t *testing.T
 }
 
 // TestSilentVoterSeeds cuts the power of every host under load, in half of the seeds during a split. Some voters stay away,
-// and any of the others are restored. The group may refuse only after a restore, and must undo no acknowledged write.
+// and any of the others are restored. The group may refuse only after a restore or for lack of monitors, and must undo no acknowledged write.
 func TestSilentVoterSeeds(t *testing.T) {
 	t.Parallel()
 	runEveryFifthSeed(t, func(world *simnet.World) shape {
@@ -366,7 +366,28 @@ func TestSilentVoterSeeds(t *testing.T) {
 	}, runSilentVoterScenario)
 }
 
+// watchReportedStores fails the run if a leader lacks a store that an earlier one has reported.
+// The clients' history would rarely show that, because the foreign copy soon stops the group.
+func (c *cluster) watchReportedStores() {
+	var reported protocol.HistoryPoint
+	checkSend := c.ObserveSend
+	c.ObserveSend = func(sender *simnet.Process, to protocol.PeerID, envelope protocol.Envelope, size int) {
+		checkSend(sender, to, envelope, size)
+		switch message := envelope.Body.Message.(type) {
+		case *protocol.GroupResponse:
+			outcome, isOutcome := message.Body.Message.(*protocol.Outcome)
+			if isOutcome && !c.oracle.hasForked && len(c.oracle.groups[0].prepared[outcome.Transfer].Items) > 0 && outcome.Commit.Position > reported.Position {
+				reported = outcome.Commit
+			}
+		case *protocol.SaveMonitorRecord: // Its sender has applied every entry that it has inherited.
+			timeline := c.hostsByID[sender.Caller.ID].node.Witness.GetLedger(0).GetTimeline()
+			c.assertTrue(!timeline.LacksCommand(reported), "leader %s lacks the reported store at %+v", sender.Caller.ID, reported)
+		}
+	}
+}
+
 func runSilentVoterScenario(c *cluster) {
+	c.watchReportedStores()
 	c.loadObjects(smallObjectSize)
 	monitors, load := c.waitForMonitors(), c.startWorkload(4*time.Second>>c.Random.IntN(4))
 	c.RunFor(c.DrawDuration(0, 5*time.Second))
@@ -394,10 +415,11 @@ func runSilentVoterScenario(c *cluster) {
 	for _, backup := range restored {
 		backup.host.disk.restoreImage(backup.image)
 	}
+	hasMonitors := len(c.oracle.groups[0].ledger.GetMonitors().Peers) >= protocol.MonitorQuorum
 	c.startPeersExcept(absent...)
 	c.RunFor(time.Minute)
 	load.stopWorkload()
-	if len(restored) == 0 {
+	if len(restored) == 0 && hasMonitors {
 		c.assertTrue(slices.ContainsFunc(c.hosts, isLeader), "a majority on intact disks has no leader")
 	}
 	if slices.ContainsFunc(c.hosts, isLeader) {

@@ -34,8 +34,8 @@ var ledgerMutations = []mutation{
 		original: "s.versions.compareGenerations(page.Histories)", replacement: "_ = page.Histories", ignoresTimelineIDs: true,
 	},
 	{
-		name: "copy is wiped before the other history is merged", file: "core/ledger/recoverystate/fork_awaited.go", tests: "DivergedHistorySeeds",
-		original: "return s.IsAwaitingWitness() &&", replacement: "return false &&", ignoresTimelineIDs: true,
+		name: "copy is wiped before the other history is merged", file: "core/ledger/recoverystate/fork_awaited.go", tests: "UntilTheOtherSurvivorHasMerged",
+		original: "return s.IsAwaitingWitness() &&", replacement: "return false &&",
 	},
 	{
 		name: "unconfirmed delete wipes", file: "core/ledger/recoverystate/versions.go", tests: "TruncatedDelete",

@@ -10,7 +10,7 @@ var multiraftMutations = []mutation{
 		original: "r.machine.GetLastOutcome().GetIndex() > r.writtenCommit", replacement: "false",
 	},
 	{
-		name: "four rebooted voters resume without the fifth", file: "core/multiraft/restart/decision.go", tests: "WaitForOneLateWitnessOfFive",
+		name: "four rebooted voters resume without the fifth", file: "core/multiraft/restart/decision.go", tests: "NeedTwoMonitors",
 		original: "case len(retained.silentPeers) > 0:", replacement: "case len(retained.silentPeers) > poll.newest.CountVoters()/5:",
 	},
 	{

@@ -14,8 +14,12 @@ var recoveryMutations = []mutation{
 		original: "&& !slices.Contains(g.Survivors, member.Peer)", replacement: "&& g.Generation == g.plan.claim.Replaced+1",
 	},
 	{
-		name: "silence of a survivor behind the route wipes", file: "core/recovery/forks.go", tests: "SurvivorBehindTheRoute",
-		original: " || p.isRouteUnreached()", replacement: "", ignoresTimelineIDs: true,
+		name: "silence of a survivor behind the route wipes", file: "core/recovery/forks.go", tests: "SurvivorThatLacksTheRoute",
+		original: "len(p.sources) > 0 &&", replacement: "false &&",
+	},
+	{
+		name: "silence of a disqualified survivor wipes", file: "core/recovery/forks.go", tests: "AbortedStoreOfADisqualifiedSurvivor",
+		original: "return found.IsRetired", replacement: "return false",
 	},
 	{
 		name: "uncommitted copy of an evacuation is not offered", file: "core/recovery/candidates.go", tests: "InterruptedEvacuation",

@@ -148,6 +148,20 @@ func TestOutdatedSurvivorKeepsAStoreThatAResumedLeaderHasLost(t *testing.T) {
 	resumed.expectKeptStore("lost", prepared)
 }
 
+// The resumed leader has kept its timeline ID, and has applied no write at a position that the other survivor has applied.
+func TestSurvivorKeepsAStoreThatAResumedLeaderHasAborted(t *testing.T) {
+	intact := newFixture(t)
+	lost := intact.prepareStore(intact.newStore(peerB, "lost"))
+	prepared, resumed := intact.GetTimeline().GetLastCommand(), intact.cloneFixture()
+	resumed.applyCommand(peerB, &protocol.Abort{Transfer: lost})
+	intact.applyCommand(peerA, &protocol.Abort{})
+	intact.commitObjects(peerB, lost, "lost")
+	intact.beginGeneration()
+	intact.mergeLedger(resumed, UnconfirmedLog{})
+	intact.adoptStore("lost", prepared)
+	intact.expectKeptStore("lost", prepared)
+}
+
 // Only the lost majority has the Commit, which is the origin of both copies of the batch.
 func TestKnownIssueCancelledCopyOfAPartlyCommittedStoreBlocksItsName(t *testing.T) {
 	f := newFixture(t)
