@@ -8,7 +8,10 @@ import (
 	"custody/test/simulator/simnet"
 )
 
-var unattendedDayCount = flag.Int("unattended-days", 0, "days of TestArchiveNeedsNoOperator; 0 runs one day that is compressed to 2 hours")
+var (
+	unattendedDayCount  = flag.Int("unattended-days", 0, "days of TestArchiveNeedsNoOperator; 0 runs one day that is compressed to 2 hours")
+	unattendedPeerCount = flag.Int("unattended-peers", 48, "peers of TestArchiveNeedsNoOperator, with one group for every 12")
+)
 
 const (
 	// In each hour vanishedShare of the running peers lose power, and permanentShare of those never return.
@@ -116,7 +119,8 @@ func TestArchiveNeedsNoOperator(t *testing.T) {
 	if dayCount == 0 {
 		dayCount, dayDuration = 1, 2*time.Hour
 	}
-	size := shape{Parity: true, peerCount: 48, groupCount: 4, witnessCount: 5, objectCount: 64, clientCount: 1, epoch: 10 * time.Minute}
+	groupCount := *unattendedPeerCount / 12
+	size := shape{Parity: true, peerCount: *unattendedPeerCount, groupCount: groupCount, witnessCount: 5, objectCount: 16 * groupCount, clientCount: 1, epoch: 10 * time.Minute}
 	result := runScenario(*firstSeed, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
 		u := &unattendedRun{cluster: c, dayDuration: dayDuration, isLaptop: map[*host]bool{}, hasVanished: map[*host]bool{}}
 		for index, h := range c.hosts {
