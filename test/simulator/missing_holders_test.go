@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -22,6 +23,16 @@ func (c *cluster) hasRecordOf(h *host, kind protocol.ObjectKind) bool {
 	})
 }
 
+// findParityHolder returns a host that holds only parity. It is not the leader's successor on the ring, whose absence the leader would report.
+func (c *cluster) findParityHolder() *host {
+	ring := slices.Sorted(maps.Keys(c.hostsByID))
+	successor := ring[(slices.Index(ring, c.getLeader().record.ID)+1)%len(ring)]
+	holders := c.listHosts(func(h *host) bool {
+		return h.isRunning() && h.record.ID != successor && c.hasRecordOf(h, protocol.KindParity) && !c.hasRecordOf(h, protocol.KindDocument)
+	})
+	return holders[c.Random.IntN(len(holders))]
+}
+
 func (c *cluster) assertNoHolderIsMarked(duration time.Duration) {
 	c.RunUntil(duration, func() bool { return len(c.getStripeTable().ListMissingHolders()) > 0 })
 	c.assertTrue(len(c.getStripeTable().ListMissingHolders()) == 0, "holders %+v are marked", c.getStripeTable().ListMissingHolders())
@@ -38,9 +49,7 @@ func TestSilentHolderOfParityIsMarkedWithin25Minutes(t *testing.T) {
 		c.loadFullStripes(smallObjectSize)
 		for range 4 {
 			c.RunFor(c.DrawDuration(0, 2*c.epoch))
-			victim, start := c.listHosts(func(h *host) bool {
-				return h.isRunning() && c.hasRecordOf(h, protocol.KindParity) && !c.hasRecordOf(h, protocol.KindDocument)
-			})[0], c.GetNow()
+			victim, start := c.findParityHolder(), c.GetNow()
 			victim.process.Pause()
 			c.waitForCondition(25*time.Minute, "the holder is marked", func() bool { return c.isMarked(victim) })
 			c.assertTrue(!c.getLeader().table.Peers.IsAbsent(victim.record.ID), "the directory has listed the holder")
@@ -75,7 +84,8 @@ func TestHolderIsMarkedSoonIfTheDirectoryOrAReaderTells(t *testing.T) {
 		c.suppressAbsenceReports()
 		listed.process.Pause()
 		c.assertResult(c.readFirstObject(), resultOK)
-		c.waitForCondition(45*time.Second, "the reported holder is marked", func() bool { return c.isMarked(listed) })
+		// The holder has answered slowly after its pause, so its ping has the longest timeout: 30 s, after up to 15 s until the review.
+		c.waitForCondition(time.Minute, "the reported holder is marked", func() bool { return c.isMarked(listed) })
 	})
 }
 
@@ -174,14 +184,18 @@ func TestDocumentIsRebuiltAfterRebuildAfterAlthoughLeadersChange(t *testing.T) {
 	})
 }
 
-func TestDocumentsOfARevokedHolderAreRebuiltAtOnce(t *testing.T) {
+func TestObjectsOfARevokedHolderAreRebuiltAtOnce(t *testing.T) {
 	t.Parallel()
-	runScript(t, repairShape, func(c *cluster) {
+	size := repairShape
+	size.peerCount, size.objectCount = 40, 8
+	runScript(t, size, func(c *cluster) {
 		c.freezeFullStripes()
-		victim := c.getHolder(c.objects[0])
-		victim.destroyHost()
-		c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{victim.record.ID}})
-		c.waitForFullProtection(4)
+		for _, findVictim := range []func() *host{c.findParityHolder, func() *host { return c.getHolder(c.objects[0]) }} {
+			victim := findVictim()
+			victim.destroyHost()
+			c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{victim.record.ID}})
+			c.waitForFullProtection(4)
+		}
 		c.assertAllDocumentsAreRead()
 	})
 }

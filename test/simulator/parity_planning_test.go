@@ -156,18 +156,23 @@ func TestFinalizedUpgradeProtectsAnArchiveWithinTheBudget(t *testing.T) {
 	})
 }
 
+// With three documents the new stripe saves no space, so only the delete can be the reason for it.
 func TestStripeWithADeletedMemberIsReplaced(t *testing.T) {
 	t.Parallel()
-	runScript(t, repairShape, func(c *cluster) {
-		c.loadFullStripes(smallObjectSize)
-		c.RunFor(2 * c.epoch)
-		c.deleteObjects(c.objects[0], c.objects[8])
-		c.waitForFullProtection(8)
-		for _, stripe := range c.listStripes() {
-			c.assertTrue(stripe.FirstDeleteAt == 0, "stripe %s, which had a deleted member, remains", stripe.ID)
-		}
-		c.checkConvergence()
-	})
+	for _, objectCount := range []int{3, 32} {
+		size := repairShape
+		size.objectCount = objectCount
+		runScript(t, size, func(c *cluster) {
+			c.loadFullStripes(smallObjectSize)
+			c.RunFor(2 * c.epoch)
+			c.deleteObjects(c.objects[0])
+			c.waitForFullProtection(8)
+			for _, stripe := range c.listStripes() {
+				c.assertTrue(stripe.FirstDeleteAt == 0, "stripe %s, which had a deleted member, remains", stripe.ID)
+			}
+			c.checkConvergence()
+		})
+	}
 }
 
 func TestSmallStripesAreMerged(t *testing.T) {

@@ -89,6 +89,20 @@ func (r *Receiver) hasDerivationSlot() bool {
 	return runningCount < maxDerivationCount
 }
 
+// countUndispersedBytes returns the size of the parity that the peer has computed or is computing. A further output would leave behind it.
+func (r *Receiver) countUndispersedBytes() (byteCount int64) {
+	for _, incoming := range r.transfers {
+		if incoming.purpose == protocol.PurposeDerivation && incoming.isArriving() {
+			byteCount += incoming.byteCount
+		}
+	}
+	displaced := slices.DeleteFunc(slices.Clone(r.inventory.batches), func(b *batch) bool { return !b.hold.isDisplaced })
+	for _, held := range listCopies(displaced, func(held *heldCopy) bool { return held.label.IsOnEncoder() }) {
+		byteCount += held.label.Size
+	}
+	return byteCount
+}
+
 // ReceiveBytes implements IncomingStream. verified has the outputs of the stripes that succeeded.
 func (d *derivation) ReceiveBytes(done func(verified []protocol.Label, err error)) {
 	d.done, d.retryTimer = done, d.reactor.NewTimer(d.startRound)

@@ -51,6 +51,7 @@ type Plan struct {
 }
 
 // PlanWork returns the jobs in the order of their kinds. Fills that a delete awaits lead, and then those with the fewest spare shards.
+// Otherwise short stripes go first, because they protect the most documents for their bytes.
 func PlanWork(group Group) (plan Plan) {
 	for index := range group.Stripes {
 		stripe := &group.Stripes[index]
@@ -74,7 +75,8 @@ func PlanWork(group Group) (plan Plan) {
 		plan.Jobs, plan.IsRestriping = slices.Concat(plan.Jobs, planNewStripes(group.Documents), restriping), plan.IsRestriping || len(restriping) > 0
 	}
 	slices.SortStableFunc(plan.Jobs, func(left, right Job) int {
-		return cmp.Or(cmp.Compare(left.Kind, right.Kind), compareTrueFirst(left.IsUnbudgeted, right.IsUnbudgeted), cmp.Compare(left.spareCount, right.spareCount))
+		return cmp.Or(cmp.Compare(left.Kind, right.Kind), compareTrueFirst(left.IsUnbudgeted, right.IsUnbudgeted),
+			cmp.Compare(left.spareCount, right.spareCount), cmp.Compare(getSizeBucket(left.length), getSizeBucket(right.length)))
 	})
 	return plan
 }

@@ -164,6 +164,7 @@ func TestPlanOfNewDocuments(t *testing.T) {
 		{"full stripes wait for a full derivation", listDocuments(1024, testSize, waiting), ""},
 		{"and no longer", listDocuments(1032, testSize, waiting), strings.Repeat("; protect 8 members unbudgeted", 128)[2:]},
 		{"backlog is repair", listDocuments(9, testSize, NewDocument{IsDue: true, IsBacklog: true}), "protect 8 members; protect 1 members"},
+		{"short stripes go first", append(listDocuments(8, 2*testSize, due), listDocuments(3, testSize, due)...), "protect 3 members unbudgeted; protect 8 members unbudgeted"},
 		{"a class has one slot", oneClass, "protect 1 members unbudgeted; protect 1 members unbudgeted"},
 	} {
 		if actual := describePlan(PlanWork(Group{Documents: test.documents, MayCreateStripes: true})); actual != test.expected {

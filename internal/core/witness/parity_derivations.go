@@ -20,8 +20,8 @@ const (
 	startTimeout = 5 * time.Second
 	// maxFailedEncoderCount encoders whose derivations have failed are asked last. It is below the size of a search's sample.
 	maxFailedEncoderCount = 8
-	// spaceFailureCount searches in a row show a lack of space, and not one full peer among busy ones.
-	spaceFailureCount = 2
+	// minSpaceFailureCount searches in a row show a lack of space, and not one full peer among busy ones.
+	minSpaceFailureCount = 2
 	// untilDerivationEnds defers the jobs of a running derivation.
 	untilDerivationEnds = reactor.Instant(math.MaxInt64)
 )
@@ -52,6 +52,7 @@ type deferral struct {
 type lane struct {
 	runningCount       int
 	searchFailureCount int // In a row.
+	spaceFailureCount  int // Of those, the searches that met a lack of space.
 	nextStartAt        reactor.Instant
 }
 
@@ -129,7 +130,7 @@ func (d *deriver) startDerivations() {
 	getSizeLimit := func(admission repairplan.Admission) int64 {
 		state := d.getLane(admission)
 		// Encoders that lack the space for a full derivation may have that for a smaller one.
-		sizeLimit := max(int64(protocol.MaxBatchSize)>>(2*state.searchFailureCount), 1)
+		sizeLimit := max(int64(protocol.MaxBatchSize)>>(2*state.spaceFailureCount), 1)
 		switch {
 		case now < state.nextStartAt || state.runningCount >= d.reactor.ScaleConcurrency(maxDerivationCount):
 			return 0
@@ -164,14 +165,9 @@ func (d *deriver) findEncoder(started *derivation) {
 		}
 	}
 	placement.FindReceiver(d.planSearch(started), func(encoder placement.Receiver) {
-		if encoder.ID == 0 {
-			state.searchFailureCount++
-			state.nextStartAt = d.reactor.GetNow() + d.reactor.AddJitter(d.getRetryDelay(state.searchFailureCount))
-		} else {
-			state.searchFailureCount, state.nextStartAt = 0, 0
-		}
+		d.recordSearch(state, encoder)
 		if !started.admission.IsRepair {
-			d.lacksSpace = encoder.LacksSpace && state.searchFailureCount >= spaceFailureCount
+			d.lacksSpace = state.spaceFailureCount >= minSpaceFailureCount
 		}
 		if encoder.ID == 0 {
 			d.finishDerivation(started)
@@ -180,6 +176,18 @@ func (d *deriver) findEncoder(started *derivation) {
 			d.prepareDerivation(started)
 		}
 	})
+}
+
+func (d *deriver) recordSearch(state *lane, encoder placement.Receiver) {
+	if encoder.ID != 0 {
+		*state = lane{runningCount: state.runningCount}
+		return
+	}
+	state.searchFailureCount++
+	state.nextStartAt = d.reactor.GetNow() + d.reactor.AddJitter(d.getRetryDelay(state.searchFailureCount))
+	if encoder.LacksSpace {
+		state.spaceFailureCount++
+	}
 }
 
 func (d *deriver) planSearch(started *derivation) (search placement.Search) {
@@ -206,6 +214,7 @@ func (d *deriver) planSearch(started *derivation) (search placement.Search) {
 		},
 	}
 	search.Scale = placement.Scale{Epoch: d.table.Orders.GetSettings().Epoch, TransferSize: started.OutputSize}
+	search.Offer.ShareLimit.UploadDuration = search.Scale.GetUploadBudget() // A peer that is behind then gets the work only if all are.
 	search.Candidates, search.History, search.ChoiceCount = search.DrawCandidates(), d.history, 1
 	return search
 }

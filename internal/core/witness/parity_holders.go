@@ -41,6 +41,8 @@ type holderState struct {
 	reportedAt   reactor.Instant
 }
 
+func (s *holderState) getLastContact() reactor.Instant { return max(s.heardAt, s.pingedAt) }
+
 // absenceDetector marks the holders that are missing in the ledger. The marks affect only progress: a wrong one costs parity that is
 // removed again, and a document is rebuilt only after rebuild_after without any message from its holder.
 type absenceDetector struct {
@@ -82,8 +84,8 @@ func (a *absenceDetector) reportHolders(caller protocol.Caller, holders []protoc
 		if state == nil || state.isUnreachable {
 			continue
 		}
-		if a.mayPing(state) {
-			a.nextReviewAt = 0
+		if !state.isPinging {
+			a.nextReviewAt = min(a.nextReviewAt, state.getLastContact()+a.getReviewInterval())
 		}
 		state.isReported = true
 		if caller.Role == protocol.RolePeer {
@@ -105,7 +107,7 @@ func (a *absenceDetector) getSilenceLimit() time.Duration {
 
 // mayPing bounds the pings of one holder, whatever asks for them.
 func (a *absenceDetector) mayPing(state *holderState) bool {
-	return !state.isPinging && a.reactor.GetNow()-max(state.pingedAt, state.heardAt) >= a.getReviewInterval()
+	return !state.isPinging && a.reactor.GetNow()-state.getLastContact() >= a.getReviewInterval()
 }
 
 func (a *absenceDetector) handleTick() {
@@ -210,7 +212,7 @@ func (a *absenceDetector) createState(holder protocol.PeerID) *holderState {
 
 // pingIfSuspect pings a marked holder only as rarely as a silent one, because a holder that returns asks the group about its copies.
 func (a *absenceDetector) pingIfSuspect(holder protocol.PeerID, state *holderState, isOverdue bool) {
-	isAbsent, sinceContact := a.table.Peers.IsAbsent(holder), a.reactor.GetNow()-max(state.heardAt, state.pingedAt)
+	isAbsent, sinceContact := a.table.Peers.IsAbsent(holder), a.reactor.GetNow()-state.getLastContact()
 	// A late holder that answers is busy, and so is asked again only after half an epoch.
 	isSuspect := isAbsent || state.isReported || isOverdue && sinceContact >= a.getPacedEpoch()/2
 	switch {
