@@ -79,13 +79,12 @@ func TestHolderIsMarkedSoonIfTheDirectoryOrAReaderTells(t *testing.T) {
 		listed.process.Pause()
 		c.waitForCondition(90*time.Second, "the listed holder is marked", func() bool { return c.isMarked(listed) })
 		listed.process.Resume()
-		c.RunFor(time.Minute)
+		c.RunFor(3 * time.Minute) // Its late replies lengthen the timeouts of calls to it for 2 minutes.
 		c.passMessages()
 		c.suppressAbsenceReports()
 		listed.process.Pause()
 		c.assertResult(c.readFirstObject(), resultOK)
-		// The holder has answered slowly after its pause, so its ping has the longest timeout: 30 s, after up to 15 s until the review.
-		c.waitForCondition(time.Minute, "the reported holder is marked", func() bool { return c.isMarked(listed) })
+		c.waitForCondition(45*time.Second, "the reported holder is marked", func() bool { return c.isMarked(listed) })
 	})
 }
 
