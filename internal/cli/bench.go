@@ -138,11 +138,12 @@ func (o *benchOptions) completeConfig(app *application, flags *pflag.FlagSet) (e
 	for _, phase := range o.phases {
 		config.Phases = append(config.Phases, bench.Phase(phase))
 	}
-	if !flags.Changed("duration") {
-		config.Duration = config.Scenario.GetDefaultDuration(o.archive.Epoch)
-	}
 	if err := o.completeLinks(flags); err != nil {
 		return err
+	}
+	// The default depends on the epoch, which --links may have changed.
+	if !flags.Changed("duration") && config.Duration == 0 {
+		config.Duration = config.Scenario.GetDefaultDuration(o.archive.Epoch)
 	}
 	if config.AbsentPeerCount < 0 || config.AbsentPeerCount > 0 && flags.Changed("links") {
 		return errors.New("--absent must not be negative, and cannot be combined with --links")
