@@ -5,6 +5,13 @@ package slab
 // 39 records of 104 bytes fill Go's size class of 4 KiB.
 const pageLength = 39
 
+// A slab of largePageCount pages grows by chunkPageCount at a time. Such a chunk of records fills a span of Go's allocator,
+// whereas a single page shares its span with temporary objects, and then keeps their space from returning to the system.
+const (
+	largePageCount = 128
+	chunkPageCount = 8
+)
+
 // Slab never allocates index 0. A value keeps its address, and a free one is zero.
 // If Value has no pointers, the garbage collector does not scan the pages. The zero Slab is empty.
 type Slab[Index ~uint32, Value any] struct {
@@ -30,9 +37,19 @@ func (s *Slab[Index, Value]) AllocateValue() Index {
 	}
 	s.lastIndex++
 	if int(s.lastIndex/pageLength) == len(s.pages) {
-		s.pages = append(s.pages, new([pageLength]Value))
+		s.addPages()
 	}
 	return s.lastIndex
+}
+
+func (s *Slab[Index, Value]) addPages() {
+	added := make([][pageLength]Value, 1)
+	if len(s.pages) >= largePageCount {
+		added = make([][pageLength]Value, chunkPageCount)
+	}
+	for index := range added {
+		s.pages = append(s.pages, &added[index])
+	}
 }
 
 // FreeValue zeroes a value, and lets AllocateValue reuse its index.
