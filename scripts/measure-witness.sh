@@ -36,7 +36,7 @@ idle)
 	echo "$before $(read_counters)" | awk '{ n = 7 * 20; printf "each peer: %.0f kbit/s, %.0f context switches/s, %.2f%% of a core\n", ($4 - $1) / 125 / n, ($5 - $2) / n, ($6 - $3) / 1e7 / n }'
 	;;
 memory)
-	"$binary" bench --dir "$directory/archive" --peers 17 --groups 1 --objects "$3" --epoch "$4" --duration 60s --reads 3 --writes 0.1 --phases load,run >/dev/null 2>&1 &
+	"$binary" bench --dir "$directory/archive" --peers 17 --groups 1 --objects "$3" --epoch "$4" --duration 180s --reads 3 --writes 0.1 --phases load,run >/dev/null 2>&1 &
 	while kill -0 $! 2>/dev/null; do
 		read_witness_memory 2>/dev/null || true
 		sleep 2

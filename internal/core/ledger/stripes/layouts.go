@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"custody/internal/core/ledger/records"
-	"custody/internal/core/ledger/transfers"
 	"custody/internal/protocol"
 )
 
@@ -37,20 +36,9 @@ func (t *Table) ListLayouts(id protocol.ObjectID) (layouts []protocol.StripeLayo
 	return layouts
 }
 
-func (t *Table) findDerivation(encoder protocol.PeerID, id protocol.TransferID) (*transfers.Transfer, *protocol.Error) {
-	pending := t.ledger.Transfers.FindTransfer(id)
-	if pending == nil {
-		return nil, protocol.NewError(protocol.CodeSuperseded, "transfer %d is not pending", id)
-	}
-	if !pending.IsDerivation() || pending.Receiver != encoder {
-		return nil, protocol.NewError(protocol.CodeDenied, "peer %s is not the encoder of transfer %d", encoder, id)
-	}
-	return pending, nil
-}
-
 // ListJobs returns the work that remains of a pending derivation of encoder, with all keys of its stripes.
 func (t *Table) ListJobs(encoder protocol.PeerID, id protocol.TransferID) (jobs []protocol.DerivationJob, err *protocol.Error) {
-	pending, err := t.findDerivation(encoder, id)
+	pending, err := t.ledger.Transfers.FindDerivation(encoder, id)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +62,7 @@ func (t *Table) ListJobs(encoder protocol.PeerID, id protocol.TransferID) (jobs 
 func (t *Table) GrantColumns(holder protocol.PeerID, query *protocol.ConfirmColumns) (*protocol.ColumnGrants, *protocol.Error) {
 	isEncoder := query.Requester.Role == protocol.RolePeer
 	if isEncoder {
-		if _, err := t.findDerivation(query.Requester.ID, query.Transfer); err != nil {
+		if _, err := t.ledger.Transfers.FindDerivation(query.Requester.ID, query.Transfer); err != nil {
 			return nil, err
 		}
 	}

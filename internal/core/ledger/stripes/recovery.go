@@ -65,7 +65,8 @@ func (t *Table) MergeStripe(survivor *protocol.SurvivorStripe) {
 	stored := &survivor.Stripe
 	s := t.FindStripe(stored.ID)
 	if s == nil {
-		s = t.insertStoredStripe(stored)
+		s = newStripe(stored)
+		t.insertStripe(s)
 	}
 	s.IsEncoded, s.IsEstablished = true, s.IsEstablished || stored.IsEstablished
 	s.FilledSlots, s.FirstDeleteAt = s.FilledSlots|stored.FilledSlots, cmp.Or(s.FirstDeleteAt, stored.FirstDeleteAt)

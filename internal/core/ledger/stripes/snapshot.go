@@ -71,21 +71,20 @@ func (t *Table) ReadSnapshot(snapshot *protocol.ParitySnapshot) error {
 	return t.restoreDerivations()
 }
 
-// insertStoredStripe adds a stripe without its columns.
-func (t *Table) insertStoredStripe(stored *protocol.StoredStripe) *Stripe {
-	s := &Stripe{
+// newStripe returns a stored stripe without its columns.
+func newStripe(stored *protocol.StoredStripe) *Stripe {
+	return &Stripe{
 		ID: stored.ID, Length: stored.Length, Created: stored.Created, ColumnSlots: stored.ColumnSlots, UsedSlots: stored.UsedSlots, FilledSlots: stored.FilledSlots,
 		IsEncoded: stored.IsEncoded, IsEstablished: stored.IsEstablished, FirstDeleteAt: stored.FirstDeleteAt,
 	}
-	t.insertStripe(s)
-	return s
 }
 
 func (t *Table) restoreStripe(stored *protocol.StoredStripe) error {
 	if t.FindStripe(stored.ID) != nil || stored.ColumnSlots.CountSlots() > protocol.MaxColumnCount {
 		return fmt.Errorf("snapshot stripe %s is repeated, or has %d columns", stored.ID, stored.ColumnSlots.CountSlots())
 	}
-	s := t.insertStoredStripe(stored)
+	s := newStripe(stored)
+	t.insertStripe(s)
 	for _, planned := range stored.Columns {
 		document := t.findMember(s, planned)
 		switch {

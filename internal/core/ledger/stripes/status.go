@@ -10,6 +10,7 @@ import (
 
 // census has the counts of the documents that are in a stripe. The other documents are neither protected nor decodable.
 type census struct {
+	excluded           Exclusion
 	protectedCount     int64
 	rescuedCount       int64 // Of the unavailable documents that are decodable.
 	toleratedLossCount int
@@ -34,7 +35,7 @@ func NewExclusion(holders []protocol.PeerID) Exclusion {
 // CompleteStatus adds what the stripes show to a summary of the records. With includesHolders, status.Holders must list each recorded holder.
 // It reads every stripe, because each handoff changes which shards share a holder.
 func (t *Table) CompleteStatus(status *protocol.GroupStatus, includesHolders bool, excluded Exclusion) {
-	counted, parity := t.takeCensus(excluded), &status.Parity
+	counted, parity := takeCensus(t, excluded), &status.Parity
 	parity.StripeCount, parity.RebuiltCount, parity.DerivedByteCount = int64(t.byID.Len()), t.rebuiltCount, t.derivedByteCount
 	parity.UnprotectedCount = status.ObjectCount - counted.protectedCount
 	parity.UndecodableCount = t.records.CountUnavailableDocuments(func(holder protocol.PeerID) bool {
@@ -63,46 +64,48 @@ func (t *Table) CompleteStatus(status *protocol.GroupStatus, includesHolders boo
 }
 
 // takeCensus counts each document at its newest stripe. Of several stripes, the best one counts, although a loss would have to defeat them all.
-func (t *Table) takeCensus(excluded Exclusion) census {
-	counted := census{toleratedLossCount: math.MaxInt, decodableCounts: map[protocol.PeerID]int64{}, decodableDamagedCounts: map[protocol.PeerID]int64{}}
+func takeCensus(t *Table, excluded Exclusion) *census {
+	c := &census{excluded: excluded, toleratedLossCount: math.MaxInt, decodableCounts: map[protocol.PeerID]int64{}, decodableDamagedCounts: map[protocol.PeerID]int64{}}
+	var newest spread
 	for s := range t.IterateStripes(0) {
-		newest := t.measureSpread(s, excluded)
+		newest.measureStripe(t, s, excluded)
 		for slot := range s.Members.IterateSlots() {
 			if member := t.GetMember(s, slot); member.Stripe == s.index {
-				t.countMember(&counted, member, &newest, excluded)
+				c.countMember(t, member, &newest)
 			}
 		}
 	}
-	return counted
+	return c
 }
 
-func (t *Table) countMember(counted *census, member *records.Object, newest *spread, excluded Exclusion) {
+func (c *census) countMember(t *Table, member *records.Object, newest *spread) {
 	holder := t.records.GetHolder(member)
-	isAvailable := t.GetAvailability(member) == Available && !excluded[holder]
+	isAvailable := t.GetAvailability(member) == Available && !c.excluded[holder]
 	mayDecode := member.Damage != protocol.CodeUnrecovered
 	isProtected, survivesHolder, toleratedCount := false, false, 0
 	for s := range t.IterateStripesOf(member) {
-		shards := *newest
+		shards := newest
 		if s.index != member.Stripe {
-			shards = t.measureSpread(s, excluded)
+			shards = &spread{}
+			shards.measureStripe(t, s, c.excluded)
 		}
 		survivesHolder = survivesHolder || mayDecode && shards.surplusCount >= shards.countShardsOn(holder)
 		if s.IsEstablished {
 			isProtected, toleratedCount = true, max(toleratedCount, shards.countToleratedLosses(holder, isAvailable))
 		}
 	}
-	if !isAvailable && mayDecode && t.isDecodableWithout(member, excluded) {
-		counted.rescuedCount++
+	if !isAvailable && mayDecode && t.isDecodableWithout(member, c.excluded) {
+		c.rescuedCount++
 		if member.Damage != protocol.CodeOK {
-			counted.decodableDamagedCounts[holder]++
+			c.decodableDamagedCounts[holder]++
 		}
 	}
 	if survivesHolder {
-		counted.decodableCounts[holder]++
+		c.decodableCounts[holder]++
 	}
 	if isProtected {
-		counted.protectedCount++
-		counted.toleratedLossCount = min(counted.toleratedLossCount, toleratedCount)
+		c.protectedCount++
+		c.toleratedLossCount = min(c.toleratedLossCount, toleratedCount)
 	}
 }
 
@@ -134,17 +137,21 @@ func (t *Table) selectShards(s *Stripe, excluded Exclusion) (members, rows proto
 	return members, rows
 }
 
-func (t *Table) measureSpread(s *Stripe, excluded Exclusion) (measured spread) {
-	members, rows := t.selectShards(s, excluded)
-	measured.surplusCount = members.CountSlots() + rows.CountSlots() - s.ColumnSlots.CountSlots()
+// measureStripe replaces the contents. It looks up all holders before it compares any, so that the cache misses of those lookups overlap.
+func (s *spread) measureStripe(t *Table, stripe *Stripe, excluded Exclusion) {
+	members, rows := t.selectShards(stripe, excluded)
+	holders := make([]protocol.PeerID, 0, len(s.shares))
 	for slot := range members.IterateSlots() {
-		measured.addShard(t.records.GetHolder(t.GetMember(s, slot)))
+		holders = append(holders, t.records.GetHolder(t.GetMember(stripe, slot)))
 	}
 	for slot := range rows.IterateSlots() {
-		measured.addShard(t.records.GetHolder(t.GetRow(s, slot)))
+		holders = append(holders, t.records.GetHolder(t.GetRow(stripe, slot)))
 	}
-	slices.SortFunc(measured.shares[:measured.holderCount], func(left, right holderShare) int { return right.shardCount - left.shardCount })
-	return measured
+	*s = spread{surplusCount: len(holders) - stripe.ColumnSlots.CountSlots()}
+	for _, holder := range holders {
+		s.addShard(holder)
+	}
+	slices.SortFunc(s.shares[:s.holderCount], func(left, right holderShare) int { return right.shardCount - left.shardCount })
 }
 
 func (s *spread) findShare(holder protocol.PeerID) int {

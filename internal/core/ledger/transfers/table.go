@@ -76,6 +76,18 @@ func (t *Table) FindStore(request protocol.RequestID) *Transfer {
 	return t.FindFirst(func(pending *Transfer) bool { return pending.IsStore() && pending.Request == request })
 }
 
+// FindDerivation returns an error unless id is a pending derivation of encoder.
+func (t *Table) FindDerivation(encoder protocol.PeerID, id protocol.TransferID) (*Transfer, *protocol.Error) {
+	pending := t.FindTransfer(id)
+	if pending == nil {
+		return nil, protocol.NewError(protocol.CodeSuperseded, "transfer %d is not pending", id)
+	}
+	if !pending.IsDerivation() || pending.Receiver != encoder {
+		return nil, protocol.NewError(protocol.CodeDenied, "peer %s is not the encoder of transfer %d", encoder, id)
+	}
+	return pending, nil
+}
+
 // IsPendingStore reports whether a transfer is a pending store that includes an object.
 func (t *Table) IsPendingStore(id protocol.TransferID, object protocol.ObjectID) bool {
 	pending := t.FindTransfer(id)
