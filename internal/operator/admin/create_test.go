@@ -181,3 +181,21 @@ func FuzzParseBundle(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyTheDefaultWitnessCountFollowsThePeerCount(t *testing.T) {
+	for _, testCase := range []struct {
+		peerCount, witnessCount int
+		expectedVoterCount      int
+		allowsGrowth            bool
+	}{{39, 0, 5, true}, {40, 0, 7, true}, {40, 5, 5, false}} {
+		layout, spec := Layout(t.TempDir()), ArchiveSpec{GroupCount: 1, WitnessCount: testCase.witnessCount, WritesBundle: true}
+		for index := range testCase.peerCount {
+			spec.BootstrapMembers = append(spec.BootstrapMembers, roster.BootstrapMember{Address: fmt.Sprintf("host:%d", 7100+index)})
+		}
+		testassert.RequireValue(CreateArchive(t.Context(), layout, spec))
+		table := testassert.RequireValue(ReadBundle(layout.GetBundlePath())).table
+		if count := table.Routes.GetGroupConfig(0).CountVoters(); count != testCase.expectedVoterCount || table.Orders.AllowsGroupGrowth() != testCase.allowsGrowth {
+			t.Errorf("%+v: the group has %d voters, and growth is %t", testCase, count, table.Orders.AllowsGroupGrowth())
+		}
+	}
+}
