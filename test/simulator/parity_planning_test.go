@@ -123,6 +123,40 @@ func TestGroupNamesWhatKeepsItFromProtecting(t *testing.T) {
 	}
 }
 
+func TestDocumentWhoseParityFitsNowhereBlocksNoOther(t *testing.T) {
+	t.Parallel()
+	size := repairShape
+	size.epoch = 10 * time.Minute
+	runScript(t, size, func(c *cluster) {
+		for _, h := range c.hosts {
+			h.disk.quota = 6 * largeObjectSize
+		}
+		c.runOperations(1, func(cl *client, _ int, done func()) { cl.storeObjects(c.objects[:1], largeObjectSize, false, done) })
+		c.RunFor(2 * c.epoch)
+		obstacle := c.awaitProtection(c.objects[0]).Obstacle
+		c.assertTrue(obstacle == protocol.ObstacleNoSpace && c.queryParityStatus().Obstacle == obstacle, "the large document has obstacle %d, expected a lack of space", obstacle)
+		c.storeObjectAt(1)
+		c.waitForCondition(15*time.Second, "the small document is protected", func() bool {
+			reply := c.awaitProtection(c.objects[1])
+			c.assertTrue(reply.Obstacle == protocol.ObstacleNone, "the small document has obstacle %d", reply.Obstacle)
+			return reply.States[0] == protocol.ProtectionComplete
+		})
+	})
+}
+
+func TestAwaitedDocumentIsProtectedSoonAfterALongRefusalOfEveryEncoder(t *testing.T) {
+	t.Parallel()
+	size := repairShape
+	size.epoch = 10 * time.Minute
+	runScript(t, size, func(c *cluster) {
+		c.storeObjectAt(0)
+		c.holdMessages(isDerivationOffer)
+		c.RunFor(3 * c.epoch)
+		c.passMessages()
+		c.waitUntil(2*time.Minute, c.checkFullProtection)
+	})
+}
+
 func TestTurningParityOffRemovesItFromEveryDisk(t *testing.T) {
 	t.Parallel()
 	runScript(t, repairShape, func(c *cluster) {

@@ -135,10 +135,7 @@ func TestStatusAgreesWithTheShardsOnTheDisks(t *testing.T) {
 		c.RunFor(2 * c.epoch)
 		c.setRotationPaused(true)
 		c.waitUntil(quiescenceTimeout, c.checkQuiescence)
-		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
-			offer, isOffer := message.(*protocol.Offer)
-			return isOffer && offer.Purpose == protocol.PurposeDerivation
-		})
+		c.holdMessages(isDerivationOffer)
 		// One holder gets an empty disk, one a duplicate of another's copies, and one a truncated copy.
 		stripe := c.listStripes()[0]
 		holders := c.listShardHolders(stripe)

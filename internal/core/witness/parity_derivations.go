@@ -46,6 +46,7 @@ func listJobKeys(job repairplan.Job) (keys []jobKey) {
 type deferral struct {
 	until        reactor.Instant
 	failureCount int
+	lacksSpace   bool // The last search has found no encoder with room for it.
 }
 
 // lane is the state of the derivations with one Admission. Encoders may refuse one kind of work, which must not delay the others.
@@ -59,10 +60,11 @@ type lane struct {
 // derivation is one attempt, from the search for its encoder to the end of its transfer.
 type derivation struct {
 	repairplan.Derivation
-	admission repairplan.Admission
-	encoder   protocol.PeerID
-	plans     []protocol.StripePlan // One for each job.
-	transfer  protocol.TransferID
+	admission  repairplan.Admission
+	encoder    protocol.PeerID
+	lacksSpace bool                  // The search has found no encoder, and met a full one.
+	plans      []protocol.StripePlan // One for each job.
+	transfer   protocol.TransferID
 }
 
 // deriver runs the jobs of the latest plan. The supervisor aborts a transfer that its encoder is not working on, also one of an earlier leader.
@@ -78,16 +80,30 @@ type deriver struct {
 	budget         repairplan.Budget
 	nextBudgetedAt reactor.Instant
 	failedEncoders []protocol.PeerID // The latest last.
-	lacksSpace     bool              // For the stripes of new documents.
 }
 
 func newDeriver(shared leaderContext, history *placement.History) *deriver {
 	return &deriver{leaderContext: shared, history: history, lanes: map[repairplan.Admission]*lane{}, deferrals: map[jobKey]deferral{}, nextRetryAt: untilDerivationEnds}
 }
 
-func (d *deriver) getRetryDelay(failureCount int) time.Duration {
-	return reactor.Backoff{Min: timing.TickInterval, Max: max(d.getPacedEpoch(), timing.TickInterval)}.GetDelay(failureCount - 1)
+// getRetryDelay grows to an epoch, because a search can cost dozens of handshakes. It stays short while a client may be waiting for a busy archive.
+func (d *deriver) getRetryDelay(failed *derivation, failureCount int) time.Duration {
+	maxDelay := d.getPacedEpoch()
+	if failed.admission.IsUnbudgeted && failed.encoder == 0 && !failed.lacksSpace {
+		maxDelay /= quietDivisor
+	}
+	return reactor.Backoff{Min: timing.TickInterval, Max: max(maxDelay, timing.TickInterval)}.GetDelay(failureCount - 1)
 }
+
+// isOutOfSpace reports whether the encoders have no room even for the smallest stripes of new documents.
+func (d *deriver) isOutOfSpace() bool {
+	return slices.ContainsFunc([]repairplan.Admission{{}, {IsUnbudgeted: true}}, func(admission repairplan.Admission) bool {
+		state := d.getLane(admission)
+		return state.spaceFailureCount >= minSpaceFailureCount && d.reactor.GetNow() < state.nextStartAt
+	})
+}
+
+func (f deferral) isOutOfSpace() bool { return f.lacksSpace && f.failureCount >= minSpaceFailureCount }
 
 func (d *deriver) isDeferred(key jobKey) bool { return d.reactor.GetNow() < d.deferrals[key].until }
 
@@ -157,36 +173,36 @@ func (d *deriver) startDerivations() {
 }
 
 func (d *deriver) findEncoder(started *derivation) {
-	state := d.getLane(started.admission)
-	state.runningCount++
+	d.getLane(started.admission).runningCount++
 	for _, job := range started.Jobs {
 		for _, key := range listJobKeys(job) {
-			d.deferrals[key] = deferral{untilDerivationEnds, d.deferrals[key].failureCount}
+			deferred := d.deferrals[key]
+			deferred.until = untilDerivationEnds
+			d.deferrals[key] = deferred
 		}
 	}
 	placement.FindReceiver(d.planSearch(started), func(encoder placement.Receiver) {
-		d.recordSearch(state, encoder)
-		if !started.admission.IsRepair {
-			d.lacksSpace = state.spaceFailureCount >= minSpaceFailureCount
-		}
+		started.encoder, started.lacksSpace = encoder.ID, encoder.LacksSpace
+		d.recordSearch(started)
 		if encoder.ID == 0 {
 			d.finishDerivation(started)
 		} else {
-			started.encoder = encoder.ID
 			d.prepareDerivation(started)
 		}
 	})
 }
 
-func (d *deriver) recordSearch(state *lane, encoder placement.Receiver) {
-	if encoder.ID != 0 {
+// recordSearch pauses the lane after a failure, unless that was of one oversized stripe, which says nothing about the other jobs.
+func (d *deriver) recordSearch(started *derivation) {
+	switch state := d.getLane(started.admission); {
+	case started.encoder != 0:
 		*state = lane{runningCount: state.runningCount}
-		return
-	}
-	state.searchFailureCount++
-	state.nextStartAt = d.reactor.GetNow() + d.reactor.AddJitter(d.getRetryDelay(state.searchFailureCount))
-	if encoder.LacksSpace {
-		state.spaceFailureCount++
+	case started.OutputSize <= protocol.MaxBatchSize:
+		state.searchFailureCount++
+		state.nextStartAt = d.reactor.GetNow() + d.reactor.AddJitter(d.getRetryDelay(started, state.searchFailureCount))
+		if started.lacksSpace {
+			state.spaceFailureCount++
+		}
 	}
 }
 
@@ -274,7 +290,7 @@ func (d *deriver) finishDerivation(ended *derivation) {
 			if isCommitted {
 				delete(d.deferrals, key)
 			} else {
-				d.deferJob(key, ended.transfer != 0)
+				d.deferJob(key, ended)
 			}
 		}
 	}
@@ -289,12 +305,12 @@ func (d *deriver) finishDerivation(ended *derivation) {
 }
 
 // deferJob varies the delay after an encoder has failed, so that the members of a new stripe return to different plans, and part from a bad one.
-func (d *deriver) deferJob(key jobKey, hasReachedEncoder bool) {
+func (d *deriver) deferJob(key jobKey, failed *derivation) {
 	failureCount := d.deferrals[key].failureCount + 1
-	delay := d.getRetryDelay(failureCount)
-	if hasReachedEncoder && failureCount > 1 {
+	delay := d.getRetryDelay(failed, failureCount)
+	if failed.transfer != 0 && failureCount > 1 {
 		delay = d.reactor.AddJitter(delay)
 	}
-	d.deferrals[key] = deferral{d.reactor.GetNow() + delay, failureCount}
+	d.deferrals[key] = deferral{d.reactor.GetNow() + delay, failureCount, failed.lacksSpace}
 	d.nextRetryAt = min(d.nextRetryAt, d.deferrals[key].until)
 }

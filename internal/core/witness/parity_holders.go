@@ -198,8 +198,9 @@ func (a *absenceDetector) createState(holder protocol.PeerID) *holderState {
 	now := a.reactor.GetNow()
 	state := &holderState{heardAt: now}
 	if !a.hasReviewed {
-		// The holder may have been silent throughout the previous term. Random times spread the pings, and let half of the heartbeats save one.
-		state.heardAt -= a.getSilenceLimit()/2 + time.Duration(a.reactor.Random.Int64N(int64(a.getSilenceLimit()/2)))
+		// The holder may have been silent for the whole limit in the previous term, so its ping follows within a quarter of that: 25 minutes in all.
+		spread := a.getSilenceLimit() / 4
+		state.heardAt -= a.getSilenceLimit() - time.Duration(a.reactor.Random.Int64N(int64(spread)))
 	}
 	state.pingedAt = state.heardAt
 	if mark, isMarked := a.getStripes().FindMissingHolder(holder); isMarked {

@@ -1,6 +1,10 @@
 package witness
 
 import (
+	"iter"
+	"slices"
+
+	"custody/internal/core/ledger/records"
 	"custody/internal/protocol"
 )
 
@@ -18,7 +22,8 @@ func (c leaderContext) hasEnoughHolders() bool {
 	return holderCount >= minHolderCount
 }
 
-func (p *parityPlanner) getObstacle() protocol.ParityObstacle {
+// getObstacle takes the unstriped documents that the caller asks about.
+func (p *parityPlanner) getObstacle(unstriped iter.Seq[*records.Object]) protocol.ParityObstacle {
 	switch {
 	case p.table.Orders.GetSettings().IsParityOff:
 		return protocol.ObstacleOff
@@ -26,16 +31,26 @@ func (p *parityPlanner) getObstacle() protocol.ParityObstacle {
 		return protocol.ObstacleFormat
 	case !p.hasEnoughHolders():
 		return protocol.ObstacleTooFewPeers
-	case p.deriver.lacksSpace && p.getStripes().GetUnstripedCount() > 0:
+	case p.lacksSpace(unstriped):
 		return protocol.ObstacleNoSpace
 	default:
 		return protocol.ObstacleNone
 	}
 }
 
+func (p *parityPlanner) lacksSpace(unstriped iter.Seq[*records.Object]) bool {
+	isOutOfSpace := p.deriver.isOutOfSpace()
+	for document := range unstriped {
+		if isOutOfSpace || p.deriver.deferrals[jobKey{document: document.Label.Object}].isOutOfSpace() {
+			return true
+		}
+	}
+	return false
+}
+
 // completeStatus adds what only the planner knows.
 func (p *parityPlanner) completeStatus(status *protocol.GroupStatus) *protocol.GroupStatus {
-	status.Parity.Obstacle = p.getObstacle()
+	status.Parity.Obstacle = p.getObstacle(p.getStripes().IterateUnstriped())
 	for _, stripe := range p.listStripes(false) {
 		if stripe.IsDegraded() {
 			status.Parity.DegradedStripeCount++
@@ -49,15 +64,21 @@ func (p *parityPlanner) awaitProtection(query *protocol.AwaitProtection) protoco
 	if len(query.Versions) > protocol.MaxCopyRefCount {
 		return protocol.NewError(protocol.CodeInvalid, "the request names %d versions, expected at most %d", len(query.Versions), protocol.MaxCopyRefCount)
 	}
-	reply := &protocol.Protection{States: make([]protocol.ProtectionState, len(query.Versions)), Obstacle: p.getObstacle()}
+	reply := &protocol.Protection{States: make([]protocol.ProtectionState, len(query.Versions))}
+	var unstriped []*records.Object
 	for index, ref := range query.Versions {
 		if _, err := p.leader.GetLedger().GetRecord(ref.Object); err != nil && err.Code != protocol.CodeNotFound {
 			return err
 		}
 		reply.States[index] = p.getStripes().GetProtection(ref)
-		isUnstriped := reply.States[index] == protocol.ProtectionPending && p.leader.GetLedger().GetRecords().FindObject(ref.Object).Stripe == 0
-		if isUnstriped && !p.awaited[ref.Object] && p.runsParity() && p.hasEnoughHolders() {
-			p.awaited[ref.Object] = true
+		if document := p.leader.GetLedger().GetRecords().FindObject(ref.Object); reply.States[index] == protocol.ProtectionPending && document.Stripe == 0 {
+			unstriped = append(unstriped, document)
+		}
+	}
+	reply.Obstacle = p.getObstacle(slices.Values(unstriped))
+	for _, document := range unstriped {
+		if id := document.Label.Object; !p.awaited[id] && p.runsParity() && p.hasEnoughHolders() {
+			p.awaited[id] = true
 			p.hurryPlan()
 		}
 	}
