@@ -96,3 +96,18 @@ func TestHolderOfADamagedCopyConfirmsItsWipeBesideItsOtherDocuments(t *testing.T
 		c.waitForCondition(time.Minute, "the wipe is confirmed", func() bool { return len(c.getStripeTable().ListFormerHolders()) == 0 })
 	})
 }
+
+func TestGroupRefusesToLocateParityForAClient(t *testing.T) {
+	t.Parallel()
+	runScript(t, repairShape, func(c *cluster) {
+		c.freezeFullStripes()
+		stripe := c.listStripes()[0]
+		row := c.getStripeTable().GetRow(stripe, slices.Collect(stripe.Rows.IterateSlots())[0]).Label.Object
+		for _, query := range []protocol.Message{&protocol.GetRecord{Object: row}, &protocol.GetStripes{Object: row}, &protocol.Delete{Object: row}} {
+			_, err := requestGroup[protocol.Message](c, c.clients[0], query)
+			c.assertTrue(protocol.GetCode(err) == protocol.CodeInvalid, "%T of a parity object has error %v, expected invalid", query, err)
+		}
+		location, err := requestGroup[*protocol.Location](c, c.clients[0], &protocol.Locate{Object: row})
+		c.assertTrue(err == nil && location.Holder == 0, "the location of a parity object is %+v with error %v, expected no holder", location, err)
+	})
+}

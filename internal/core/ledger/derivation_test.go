@@ -208,6 +208,18 @@ func TestStripeIsEstablishedOnceItsRowsHaveLeftTheEncoder(t *testing.T) {
 	expectEqual(t, "length of a listing with parity", len(f.ListRecords(&protocol.ListRecords{IncludesParity: true}).Records), 12)
 }
 
+func TestRemovalOfTheLastRowOnAnEncoderEstablishesItsStripe(t *testing.T) {
+	f := newFixture(t)
+	f.storeMembers(8)
+	f.runDerivation(f.planStripe(1, 8))
+	f.runDerivation(protocol.StripePlan{ID: 1, ParitySlots: 1})
+	for slot := protocol.Slot(8); slot < protocol.SlotCount; slot++ {
+		f.moveObject(getRowID(1, slot), getSlotHolder(slot))
+	}
+	f.applyCommand(witnessPeer, &protocol.RemoveParity{Objects: []protocol.ObjectID{getRowID(1, 0)}})
+	expectEqual(t, "IsEstablished", f.stripes.FindStripe(1).IsEstablished, true)
+}
+
 func TestNewStripeCommitsAsAWhole(t *testing.T) {
 	for name, endTransfer := range map[string]func(*fixture, *protocol.Commit){
 		"abort": func(f *fixture, commit *protocol.Commit) {

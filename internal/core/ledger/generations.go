@@ -32,9 +32,11 @@ func (l *Ledger) BeginGeneration(route protocol.GroupConfig, replaced protocol.G
 		})
 	}
 	undecidedKeys := slices.Concat(projected.ledger.keys.ListRequestsAfter(l.applied), listPendingKeys(l.transfers), listPendingKeys(projected.ledger.transfers))
+	// A delete that waits for a fill has no effect, like one whose precondition fails.
+	deletes := slices.DeleteFunc(log.listDeletes(), func(command *protocol.Delete) bool { return l.stripes.ListBlockedWrites(command.Object) != nil })
 	l.recovery = l.getRecoveryOrEmpty()
 	l.recovery.BeginRecovery(replaced, protocol.LogSummary{Applied: l.applied, LastTerm: log.LastTerm, LastIndex: projected.ledger.applied.GetIndex()})
-	for _, command := range log.listDeletes() {
+	for _, command := range deletes {
 		l.applyUnconfirmedDelete(command)
 	}
 	projected.reportVersions(l.recovery)

@@ -184,3 +184,13 @@ func TestMergeRefusesParityOutsideItsStripe(t *testing.T) {
 		}
 	}
 }
+
+func TestUnconfirmedDeleteThatWaitsForAFillWithholdsNothing(t *testing.T) {
+	f := newStripedFixture(t)
+	shards := f.listShards()
+	f.markMissing(10, 11, 12, 13, 14, 15)
+	f.beginGeneration(&protocol.Delete{Token: f.newToken(), Object: shards[0].Label.Object})
+	f.adoptShards(shards, protocol.CodeOK)
+	f.openGroup()
+	f.expectLookup(slotNames[0], protocol.CodeOK)
+}

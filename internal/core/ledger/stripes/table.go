@@ -272,6 +272,8 @@ func (t *Table) removeStripe(s *Stripe) {
 }
 
 func (t *Table) removeRow(row *records.Object) {
+	s := *t.byIndex.GetValue(row.Stripe)
 	t.ledger.ReleaseCopy(row)
 	t.records.RemoveObject(t.records.FindObject(row.Label.Object)) // The lookup preserves the record for the snapshots that are being encoded.
+	s.establishStripe()
 }
