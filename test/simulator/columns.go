@@ -126,9 +126,7 @@ func (e *columnExchange) checkAnswer(answer holder.ReadAnswer) {
 	if hasKey := answer.Key != (protocol.MemberKey{}); hasKey == ref.Object.IsParity() {
 		e.cluster.failRun("peer %s sends shard %+v with hasKey %t, expected a key exactly for a member", e.source, ref, hasKey)
 	}
-	if !ref.Object.IsParity() {
-		e.cluster.oracle.checkServedCopy(e.source, ref, e.arrivedAt)
-	}
+	e.cluster.oracle.checkServedCopy(e.source, ref, e.arrivedAt)
 }
 
 // sendBody runs done when the body has left, or the connection has closed. Small bodies enter the link model together, with the last of them.
@@ -142,7 +140,11 @@ func (e *columnExchange) sendBody(answer holder.ReadAnswer, done func()) {
 	sent := &flow{
 		uplink: &e.source.uplink, downlink: &direction{}, roundTrip: 2 * c.GetLatency(e.requester.Caller.ID, e.source.record.ID), isRead: true,
 		remainingBytes: float64(e.unsharedBytes), maxRate: float64(answer.Rate), pacer: e.source, onLastByte: done, onReset: e.breakConnection,
-		isSuspended: func() bool { return e.target.IsPaused() || e.requester.IsPaused() },
+	}
+	reads := e.source.node.Reads
+	sent.isSuspended = func() bool {
+		sent.maxRate = float64(reads.GetRate()) // A running body follows the rate, which an evacuation lowers.
+		return e.target.IsPaused() || e.requester.IsPaused()
 	}
 	sent.isClosed = func() bool {
 		if !e.isOpen() {

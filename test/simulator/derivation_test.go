@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"custody/internal/core/reactor"
+	"custody/internal/core/repairplan"
 	"custody/internal/protocol"
 )
 
@@ -215,14 +216,8 @@ func TestFillSpreadsNoWrongRow(t *testing.T) {
 	t.Parallel()
 	runScript(t, encodingShape, func(c *cluster) {
 		wrong, reports := c.plantWrongRow(), c.collectReports()
-		c.assertResult(c.deleteFirstObject(), resultOK)
-		c.objects = c.objects[1:]
-		rows := c.listRows()
-		// Their loss makes the stripe due for a fill, and leaves the planted row first among the sources.
-		lost := slices.DeleteFunc(slices.Clone(rows), func(row protocol.ShardLocation) bool { return row.Holder == rows[0].Holder })[:2]
-		for _, row := range lost {
-			c.hostsByID[row.Holder].crashPeer(true)
-		}
+		// The rows for their slots have no recorded digest, so only the decoded members can show that a source is wrong.
+		c.runOperations(repairplan.LazyMissingCount, func(cl *client, index int, done func()) { cl.deleteObject(c.objects[index], false, done) })
 		c.waitForCorrectParity(time.Hour)
 		c.assertTrue(slices.Contains(reports.WrongStripes, wrong), "the reported stripes are %v, expected %s", reports.WrongStripes, wrong)
 	})
@@ -300,5 +295,19 @@ func TestBulkLoadGoesBeforeItsEncodingForHalfAnEpoch(t *testing.T) {
 		}
 		delay := c.GetNow() - startedAt
 		c.assertTrue(delay > c.epoch/3 && delay < 2*c.epoch/3, "the first derivation starts after %s of stores, expected half of the epoch of %s", delay, c.epoch)
+	})
+}
+
+func TestEncoderGivesUpOnASourceThatTrickles(t *testing.T) {
+	t.Parallel()
+	runEncodedScript(t, 1<<20, func(c *cluster) {
+		reports, damaged := c.collectReports(), c.startRebuild()
+		encoder, _ := c.waitForEncoderStep(stepDerivationStarted)
+		rows := slices.DeleteFunc(c.listRows(), func(row protocol.ShardLocation) bool { return row.Holder == encoder.record.ID })
+		source := c.hostsByID[rows[0].Holder]
+		source.pace = 100
+		c.waitForRebuiltCopy(6*time.Minute, damaged)
+		c.assertTrue(slices.Contains(reports.FailedHolders, source.record.ID), "the reported holders are %v, expected %s", reports.FailedHolders, source)
+		source.pace = 0
 	})
 }

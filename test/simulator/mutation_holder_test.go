@@ -144,4 +144,44 @@ var holderMutations = []mutation{
 		name: "receiver disowns a store that it will commit", file: "core/holder/receive.go", tests: "RestartedReceiverCommitsAStore",
 		original: "stored != nil &&", replacement: "false && stored != nil &&",
 	},
+	{
+		name: "source sends the sealed bytes of a member", file: "core/holder/read_server.go", tests: "LongStripeFollows",
+		original: "Key: confirmed.key, ", replacement: "",
+	},
+	{
+		name: "source ignores the recorded holder", file: "core/holder/column_server.go", tests: "LongStripeFollows",
+		original: "protocol.Location{Holder: grant.Holder,", replacement: "protocol.Location{Holder: s.reactor.Self,",
+	},
+	{
+		name: "encoder ignores a redirect", file: "core/holder/derivation.go", tests: "LongStripeFollows",
+		original: "shard.Holder, shard.penalty = column.Holder,", replacement: "_, shard.penalty = column.Holder,",
+	},
+	{
+		name: "encoder reads a wrong source again", file: "core/holder/derivation.go", tests: "OutlastsBadSources",
+		original: "job.sources[wrongIndex].distrust = maxPenalty", replacement: "",
+	},
+	{
+		name: "encoder changes a source within a stripe", file: "core/holder/derivation_sources.go", tests: "LongStripeStartsAgain",
+		original: "j.sources, j.offset = chooseSources(j.shards, j.getSourceCount()), 0", replacement: "j.sources = chooseSources(j.shards, j.getSourceCount())",
+	},
+	{
+		name: "encoder prefers members to parity", file: "core/holder/derivation_sources.go", tests: "FillSpreadsNoWrongRow",
+		original: "cmp.Compare(rightID.GetKind(), leftID.GetKind())", replacement: "cmp.Compare(leftID.GetKind(), rightID.GetKind())",
+	},
+	{
+		name: "fill continues after wrong parity", file: "core/holder/derivation_sources.go", tests: "FillSpreadsNoWrongRow",
+		original: "IsParity() && rebuildsDocument {", replacement: "IsParity() || rebuildsDocument {",
+	},
+	{
+		name: "repeated hint replaces the outputs", file: "core/holder/derivation.go", tests: "RepeatedHint",
+		original: " || r.hasReceived(start.Group, start.Transfer)", replacement: "",
+	},
+	{
+		name: "interrupted encoder keeps reading", file: "core/holder/derivation.go", tests: "EncoderInDanger",
+		original: "d.isInterrupted = true", replacement: "",
+	},
+	{
+		name: "encoder waits for a slow source without a limit", file: "core/holder/derivation.go", tests: "SourceThatTrickles",
+		original: "RunAfter(fetchTimeout, cancel)", replacement: "RunAfter(fetchTimeout, func() {})",
+	},
 }

@@ -14,6 +14,9 @@ const (
 	maxDerivationCount = 4
 	// maxFetchCount bounds the connections of one derivation. A stripe has at most so many holders.
 	maxFetchCount = protocol.SlotCount
+	// fetchTimeout ends a request whose source sends too slowly to stall. The columns that have arrived are kept,
+	// so a source needs only one range in that time, which is the share of derivations on a busy link of 400 kbit/s.
+	fetchTimeout = 5 * time.Minute
 )
 
 // sourceRetryDelays separate the rounds in which no source has sent anything.
@@ -138,13 +141,16 @@ func (d *derivation) fetchSources(requests []*sourceRequest, done func()) {
 		for ; len(requests) > 0 && runningCount < maxFetchCount && !d.isInterrupted; requests = requests[1:] {
 			request := requests[0]
 			runningCount++
-			d.cancelFetches = append(d.cancelFetches, d.streamer.FetchColumns(&request.ColumnFetch, func(columns []FetchedColumn) {
+			var timeout *reactor.Timer
+			cancel := d.streamer.FetchColumns(&request.ColumnFetch, func(columns []FetchedColumn) {
 				runningCount--
+				timeout.Stop()
 				if !d.isInterrupted {
 					d.recordColumns(request, columns)
 				}
 				startFetches()
-			}))
+			})
+			timeout, d.cancelFetches = d.reactor.RunAfter(fetchTimeout, cancel), append(d.cancelFetches, cancel)
 		}
 		if runningCount == 0 {
 			done()
@@ -154,7 +160,7 @@ func (d *derivation) fetchSources(requests []*sourceRequest, done func()) {
 }
 
 func (d *derivation) recordColumns(request *sourceRequest, columns []FetchedColumn) {
-	isHolderLost := false
+	hasFailed, hasSent := false, false
 	for index, column := range columns {
 		shard := request.shards[index]
 		d.lastErr = cmp.Or(column.Err, d.lastErr)
@@ -162,6 +168,7 @@ func (d *derivation) recordColumns(request *sourceRequest, columns []FetchedColu
 		case protocol.CodeOK:
 			if column.Holder == request.Holder {
 				shard.bytes, shard.penalty, d.idleRoundCount = column.Bytes, 0, 0
+				hasSent = true
 			} else {
 				shard.Holder, shard.penalty = column.Holder, shard.penalty+penaltyTransient
 			}
@@ -170,10 +177,10 @@ func (d *derivation) recordColumns(request *sourceRequest, columns []FetchedColu
 		case protocol.CodeNotFound, protocol.CodeMissing, protocol.CodeCorrupt: // The holder itself reports damage.
 			shard.penalty = maxPenalty
 		default:
-			isHolderLost = true
+			hasFailed = true
 		}
 	}
-	if isHolderLost {
+	if hasFailed && !hasSent {
 		d.penalizeHolder(request.Holder)
 	}
 }
