@@ -26,7 +26,7 @@ The second was chosen. Its price is the last row, which the member keys and the 
   a repeated encoding would produce rows that disagree with those of an interrupted one, although each has a valid digest.
 - **A filler's slot needs a parity object too**, once its key is erased. A stripe of one document therefore needs 11 parity objects to survive the loss of 8 shards.
   With 8 it survives 5. The codec permits either.
-- **One function, `Derive`, does encoding, fill, rebuild and audit.** It checks each source, each member with a key and each output that has a recorded digest,
+- **One type, `Deriver`, does encoding, fill, rebuild and audit.** It checks each source, each member with a key and each output that has a recorded digest,
   and names a wrong source. It also checks that padding decrypts to zeros: no digest covers the padding, but a longer member decodes from it.
 - **One matrix product for each block.** The library's `Reconstruct` would invert a matrix for each block, or cache inverses without a bound.
   Reconstructing unit vectors once yields the coefficients from any sources to any targets, which `WithCustomMatrix` then applies. The package has no arithmetic of its own.
@@ -42,4 +42,4 @@ The second was chosen. Its price is the last row, which the member keys and the 
 | 200 KB | 5.0 ms, or 317 MB/s of documents | 0.55 ms |
 | 4 MiB | 104 ms | 12 ms |
 
-Each call allocates its blocks and builds its product anew, which is 97 kB and 232 allocations for the smallest stripe.
+At first each stripe allocated its blocks and built its product anew, which was 97 kB and 232 allocations for the smallest one. [parity-encoder.md](parity-encoder.md) has the present figures.
