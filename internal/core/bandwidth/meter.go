@@ -61,7 +61,7 @@ func (l *Link) closeWindow() {
 // checkEstimate requests a measurement if the streams contradict the estimate. Their receivers may be the cause, so they never lower it.
 func (l *Link) checkEstimate() {
 	l.closeWindow()
-	if l.isUnlimited() {
+	if l.IsUnlimited() {
 		l.checkUnlimitedEstimate()
 		return
 	}

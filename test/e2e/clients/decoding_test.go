@@ -2,14 +2,18 @@ package clients
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"custody/client"
 	"custody/internal/operator/admin"
@@ -106,6 +110,38 @@ func expectReadableTree(t *testing.T, cluster *testcluster.Cluster, source strin
 	harness.ExpectTreeSummary(t, run("import", "--repair-only", source, "scans"), 0, harness.TreeSummary{UnchangedCount: len(files)})
 }
 
+func TestReadContinuesWhenPeersFailDuringItsBody(t *testing.T) {
+	t.Parallel()
+	for name, failPeers := range map[string]func(*testcluster.Cluster, ...*testcluster.Peer){
+		"killed": func(_ *testcluster.Cluster, peers ...*testcluster.Peer) { harness.KillEachPeer(peers) },
+		"paused": (*testcluster.Cluster).PausePeers,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// The document exceeds the buffers of the sockets, so each failure interrupts a body.
+			size := int64(64 << 20)
+			if name == "killed" {
+				size = client.MaxDocumentSize
+			}
+			cluster, contents := testcluster.Start(t, harness.GetParityOptions()), harness.GenerateSeededBytes(1, size)
+			harness.StoreProtectedDocuments(t, cluster, testcluster.Documents{"films/large": contents})
+			reader := testassert.RequireValue(cluster.Client.Get(t.Context(), "films/large", client.GetOptions{}))
+			defer reader.Close()
+			holder, parityHolders := cluster.GetHolder("films/large"), listParityHolders(t, cluster)
+			parityHolders = slices.DeleteFunc(parityHolders, func(peer *testcluster.Peer) bool { return peer == holder })
+			for part, failed := range [][]*testcluster.Peer{nil, {holder}, parityHolders[:3], nil} {
+				failPeers(cluster, failed...)
+				expected, start := contents[int64(part)*size/4:int64(part+1)*size/4], time.Now()
+				actual := make([]byte, len(expected))
+				if _, err := io.ReadFull(reader, actual); err != nil || !bytes.Equal(actual, expected) || time.Since(start) >= client.DefaultTimeout {
+					t.Fatalf("part %d ended after %s with error %v, expected the stored bytes within %s", part, time.Since(start), err, client.DefaultTimeout)
+				}
+			}
+			expectContents(t, cluster.Client, "films/large", client.GetOptions{}, contents)
+		})
+	}
+}
+
 // listParityHolders returns the running peers with parity objects, those with the fewest first.
 func listParityHolders(t *testing.T, cluster *testcluster.Cluster) (holders []*testcluster.Peer) {
 	counts := map[*testcluster.Peer]int{}
@@ -195,6 +231,7 @@ func TestExportBesideAPausedHolderWaitsOnlyOnce(t *testing.T) {
 	files := testcluster.GenerateDocuments("box", 8000, 1000)
 	harness.WriteFileTree(t, source, files)
 	cluster.RunCommand("import", source, "scans").ExpectExitCode(0)
+	expectOneClassForEachStore(t, cluster)
 	holder := cluster.GetHolder("scans/box/0")
 	cluster.PausePeer(holder)
 	start := time.Now()
@@ -203,6 +240,33 @@ func TestExportBesideAPausedHolderWaitsOnlyOnce(t *testing.T) {
 		t.Errorf("the export took %s, expected less than one timeout of %s", duration, client.DefaultTimeout)
 	}
 	harness.ExpectFileTree(t, exported, files)
+}
+
+// expectOneClassForEachStore requires that no document has moved.
+func expectOneClassForEachStore(t *testing.T, cluster *testcluster.Cluster) {
+	t.Helper()
+	firstObjects := map[client.Version]client.ObjectID{}
+	for record, err := range cluster.Client.List(t.Context(), client.ListOptions{RecordsOnly: true}) {
+		testassert.RequireNoError(t, err)
+		firstObjects[record.Version] = cmp.Or(firstObjects[record.Version], record.ObjectID)
+		if actual, expected := record.ObjectID.GetSlot(), firstObjects[record.Version].GetSlot(); actual != expected {
+			t.Fatalf("store %d has the classes %d and %d, expected one", record.Version, actual, expected)
+		}
+	}
+}
+
+func TestConcurrentPutsShareAStoreOnlyWithinOneClass(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, harness.GetParityOptions())
+	var puts errgroup.Group
+	for name := range testcluster.GenerateDocuments("letters", 200, 1) {
+		puts.Go(func() error {
+			_, err := harness.PutText(t.Context(), cluster.Client, name, "Dear Ada", client.PutOptions{})
+			return err
+		})
+	}
+	testassert.RequireNoError(t, puts.Wait())
+	expectOneClassForEachStore(t, cluster)
 }
 
 func TestWaitForProtectionEndsInAnArchiveThatCannotProtect(t *testing.T) {

@@ -40,7 +40,7 @@ func StoreProtectedDocuments(t *testing.T, cluster *testcluster.Cluster, documen
 	for _, name := range documents.ListNames() {
 		waiter.Add(testassert.RequireValue(cluster.Client.Put(t.Context(), name, bytes.NewReader(documents[name]), client.PutOptions{})))
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*testcluster.Timeout) // The largest document has 2.8 GB of parity.
 	defer cancel()
 	if stranded, err := waiter.Wait(ctx); err != nil || len(stranded) > 0 {
 		t.Fatalf("the wait for protection ended with %d stranded documents and error %v, expected neither", len(stranded), err)
