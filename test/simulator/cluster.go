@@ -24,6 +24,8 @@ var orderKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 type shape struct {
 	startsAtBaseFormat bool // As an archive that release c229af4 created.
 	Parity             bool // The initial value of that setting.
+	// expectsRepairs makes checkConvergence require that parity has protected or rebuilt every document that it can.
+	expectsRepairs bool
 	// lacksMonitors makes every peer refuse that role, as if the monitors had been restored too. They would stop a restored group at once.
 	lacksMonitors bool
 

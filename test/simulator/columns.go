@@ -126,7 +126,7 @@ func (e *columnExchange) checkAnswer(answer holder.ReadAnswer) {
 	if hasKey := answer.Key != (protocol.MemberKey{}); hasKey == ref.Object.IsParity() {
 		e.cluster.failRun("peer %s sends shard %+v with hasKey %t, expected a key exactly for a member", e.source, ref, hasKey)
 	}
-	e.cluster.oracle.checkServedCopy(e.source, ref, e.arrivedAt)
+	e.cluster.oracle.checkServedColumn(e.source, e.requester.Caller, &e.request, ref, e.arrivedAt)
 }
 
 // sendBody runs done when the body has left, or the connection has closed. Small bodies enter the link model together, with the last of them.

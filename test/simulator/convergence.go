@@ -11,6 +11,8 @@ import (
 const (
 	// repairTimeout covers a restart check, the detection of a lost witness, and several replacements.
 	repairTimeout = 150 * time.Second
+	// parityRepairTimeout covers the sweep that finds a lost copy, the rebuild delay of the seeds, and several derivations.
+	parityRepairTimeout = 8 * time.Minute
 	// quiescenceTimeout covers the timeouts of an abandoned stream and of its transfer.
 	quiescenceTimeout = 90 * time.Second
 )
@@ -19,6 +21,9 @@ const (
 func (c *cluster) checkConvergence() {
 	c.waitForRotation()
 	c.waitUntil(repairTimeout, func() error { return cmp.Or(c.checkGroups(), c.checkEvacuations(), c.checkDamageReports()) })
+	if c.expectsRepairs {
+		c.waitUntil(parityRepairTimeout, c.checkRepairs)
+	}
 	c.setRotationPaused(true)
 	c.waitUntil(quiescenceTimeout, c.checkQuiescence)
 	c.checkFinalReads()

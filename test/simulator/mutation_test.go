@@ -48,7 +48,7 @@ func writeCombinedOverlay(t *testing.T, applied ...mutation) string {
 }
 
 var mutations = slices.Concat(
-	formatMutations, holderMutations, ledgerMutations, multiraftMutations, placementMutations, recoveryMutations, repairMutations, routingMutations, stripeMutations, witnessMutations,
+	formatMutations, holderMutations, ledgerMutations, multiraftMutations, paritySeedMutations, placementMutations, recoveryMutations, repairMutations, routingMutations, stripeMutations, witnessMutations,
 )
 
 // writeOverlay returns the path of a go build overlay that applies the mutation.

@@ -52,6 +52,8 @@ type oracle struct {
 	// unprovenBelow is the start of the last generation whose origin had a log that ended before the route.
 	// That may be a restored one, so lower versions may be kept although they have ended.
 	unprovenBelow protocol.Version
+
+	parity parityOracle
 }
 
 // groupState is the newest state that any replica of a group has applied.
@@ -100,7 +102,7 @@ func newOracle(c *cluster) *oracle {
 		lostCopies: map[copyKey]bool{}, replacedAt: map[copyKey]time.Duration{}, storedValues: map[value]bool{},
 		failedReadCounts: map[copyKey]int{}, unlistedCopies: map[copyKey]bool{}, versionCopies: map[copyKey][]copyKey{},
 		verifiedCopies: map[copyKey]bool{}, unverifiedOffers: map[copyKey]bool{}, unverifiedAdoptions: map[copyKey]bool{},
-		origins: map[protocol.Generation]*ledger.Ledger{},
+		origins: map[protocol.Generation]*ledger.Ledger{}, parity: newParityOracle(),
 	}
 	for _, route := range c.bootstrapRoutes {
 		initial := ledger.New(route)
@@ -140,6 +142,7 @@ func (o *oracle) watchReplicas(h *host) {
 }
 
 func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger) {
+	o.parity.witnesses[h.record.ID] = true
 	if applied.GetApplied().GetGeneration() < state.position.GetGeneration() {
 		o.observeReplacedGeneration(state, applied)
 	}
@@ -161,6 +164,7 @@ func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger
 		}
 	}
 	o.observeDeletes()
+	o.observeStripes(state)
 	if state.position.GetGeneration() > 0 {
 		o.checkRecoveredGroup(state)
 		state.handoffCount = getHandoffCount(applied)
@@ -196,6 +200,7 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 	if !object.exists || object.record.Label != record.Label || object.record.GetHolder() != record.GetHolder() {
 		o.checkCommit(object, record)
 		o.observeAdoption(record.Label)
+		o.observeRebuild(object, record)
 		if object.exists {
 			o.replacedAt[object.getCopyKey()] = o.cluster.GetNow()
 		}
@@ -269,6 +274,9 @@ func (o *oracle) checkCommit(object *objectState, record *protocol.Record) {
 
 // checkPendingTransfer checks that a pending handoff moves only current copies of its sender, or rescues a record or an inherited version.
 func (o *oracle) checkPendingTransfer(pending *protocol.PendingTransfer) {
+	if len(pending.Stripes) > 0 {
+		o.checkPendingDerivation(pending)
+	}
 	if len(pending.Items) > 0 || len(pending.Stripes) > 0 {
 		return
 	}
@@ -288,6 +296,7 @@ func (o *oracle) getGroupState(object protocol.ObjectID) *groupState {
 }
 
 func (o *oracle) recordDurableCopy(h *host, ref protocol.CopyRef) {
+	o.checkDurableCopy(h, ref)
 	key, version := getCopyKey(ref), getVersionKey(ref)
 	o.versionCopies[version] = append(o.versionCopies[version], key)
 	if o.durableCopies[key] = h; h.isUninformed() {
@@ -372,6 +381,9 @@ func (o *oracle) checkSend(from *simnet.Process, to protocol.PeerID, envelope pr
 				o.unverifiedOffers[key] = true
 			}
 		}
+	}
+	if response, isResponse := message.(*protocol.GroupResponse); isResponse {
+		o.checkKeyRecipient(to, response)
 	}
 	request, isRequest := message.(*protocol.GroupRequest)
 	if !isRequest || request.Origin.ID != 0 {

@@ -24,7 +24,7 @@ func (r *Reconciler) handleFormerCopies(request reactor.Request, query *protocol
 			}
 		}
 	}
-	if formerCount > 0 || r.disk.hasUnclearedLabels() {
+	if formerCount > 0 || r.disk.getDamagedLabelCount() > 0 || r.store.MayLackGroupLabels(query.Group) {
 		request.Reply(protocol.NewError(protocol.CodeOverloaded, "%d unrecorded copies are not yet wiped, or a damaged label may hide one", formerCount))
 	} else {
 		request.Reply(&protocol.Done{})
