@@ -23,8 +23,8 @@ var paritySeedMutations = []mutation{
 		original: "source.Damage == protocol.CodeUnrecovered && !source.Label.Object.IsParity():", replacement: "false:",
 	},
 	{
-		name: "E4 rebuild outlasts its version", file: "core/ledger/transfers/table.go", tests: "TestParitySeeds",
-		original: "earlier.IsDerivation() || earlier.Sender", replacement: "earlier.Sender",
+		name: "E4 rebuild is prepared beside a handoff", file: "core/ledger/stripes/derivations.go", tests: "TestParitySeeds",
+		original: "target == nil || target.Handoff == 0", replacement: "true",
 	},
 	{
 		name: "E5 delete takes the last spare shards", file: "core/ledger/writes.go", tests: "TestParityDeleteSeeds",

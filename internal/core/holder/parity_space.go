@@ -12,6 +12,8 @@ import (
 const (
 	// Parity enters a peer only up to maxParityShare of its storage, and a derivation that can wait only up to that share of its uplink's capacity.
 	maxParityShare = 0.85
+	// A derivation counts as at most maxCountedDerivationShare of that capacity, so that a lightly loaded peer accepts one of any size.
+	maxCountedDerivationShare = 0.25
 	// Above maxKeptShare of its storage a peer displaces parity. The gap to maxParityShare keeps that parity from returning.
 	maxKeptShare = 0.9
 	// A search that finds no room may have missed a peer, so only a batch that has already failed minReleaseFailureCount times is released.
@@ -72,8 +74,8 @@ func (r *Receiver) displaceParity() {
 func (r *Receiver) isTooLoadedForDerivation(offer *protocol.Offer) bool {
 	uploadBudget := placement.Scale{Epoch: r.policy.getEpoch()}.GetUploadBudget()
 	capacity := float64(r.link.GetUplink()) * uploadBudget.Seconds()
-	// Every output leaves at once, so it counts with its size. A larger stripe than one batch cannot be divided, and might fit no peer's epoch.
-	load := r.getExpectedLoad().ByteCount + min(offer.ByteCount, protocol.MaxBatchSize)
+	// Every output leaves at once, so it counts with its size. But a stripe cannot be divided, and a large one might fit no peer's epoch.
+	load := r.getExpectedLoad().ByteCount + min(offer.ByteCount, protocol.MaxBatchSize, int64(maxCountedDerivationShare*capacity))
 	return offer.Purpose == protocol.PurposeDerivation && !offer.IsUrgent && capacity > 0 && float64(load) > maxParityShare*capacity
 }
 
