@@ -36,7 +36,8 @@ var paritySeedMutations = []mutation{
 		replacement: "command := &protocol.RemoveParity{IsParityOff: true}; for s := range table.IterateStripes(0) { if s.FirstDeleteAt != 0 { command.Stripes = append(command.Stripes, s.ID) } }",
 	},
 	{
-		name: "E6 shard leaves a former holder", file: "core/ledger/stripes/layouts.go", tests: "TestParitySeeds",
-		original: "Holder: t.records.GetHolder(shard), Copy: shard.Label.GetRef(), StripeLength", replacement: "Holder: holder, Copy: protocol.CopyRef{Object: id, Transfer: protocol.TransferID(shard.Label.Version), Version: shard.Label.Version}, StripeLength",
+		name: "E6 parity leaves a former holder", file: "core/ledger/stripes/layouts.go", tests: "TestParitySeeds",
+		original:    "if !id.IsParity() && grant.Holder == holder {",
+		replacement: "if id.IsParity() && grant.Holder != holder { grant.Holder, grant.Copy.Transfer = holder, protocol.TransferID(shard.Label.Version) }; if !id.IsParity() && grant.Holder == holder {",
 	},
 }

@@ -142,7 +142,7 @@ func (o *oracle) watchReplicas(h *host) {
 }
 
 func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger) {
-	o.parity.witnesses[h.record.ID] = true
+	o.parity.recordWitnesses(applied.GetGroupConfig())
 	if applied.GetApplied().GetGeneration() < state.position.GetGeneration() {
 		o.observeReplacedGeneration(state, applied)
 	}

@@ -22,7 +22,7 @@ type parityOracle struct {
 	keyOwners map[protocol.MemberKey]protocol.ObjectID
 	// formerCopies has the copy that each rebuild has replaced, with the generation of that rebuild.
 	formerCopies map[copyKey]protocol.Generation
-	// witnesses has every peer that has had a replica. Such a peer may forward the replies of its group.
+	// witnesses has every peer that a route has named. Such a peer may forward the replies of its group.
 	witnesses map[protocol.PeerID]bool
 }
 
@@ -30,6 +30,12 @@ func newParityOracle() parityOracle {
 	return parityOracle{
 		members: map[protocol.ObjectID]*memberState{}, keyOwners: map[protocol.MemberKey]protocol.ObjectID{},
 		formerCopies: map[copyKey]protocol.Generation{}, witnesses: map[protocol.PeerID]bool{},
+	}
+}
+
+func (p *parityOracle) recordWitnesses(route protocol.GroupConfig) {
+	for _, member := range route.Members {
+		p.witnesses[member.Peer] = true
 	}
 }
 
