@@ -34,6 +34,10 @@ var placementMutations = []mutation{
 		original: "pool.PreferClasses(outgoing.class.Slots)", replacement: "",
 	},
 	{
+		name: "all classes share one collector", file: "core/witness/placement_hints.go", tests: "EachClassHasItsOwnCollector",
+		original: "if class.Slots == 0 {\n\t\tclass =", replacement: "if true {\nclass =",
+	},
+	{
 		name: "a class excludes other peers", file: "core/placement/pool.go", tests: "DocumentsLeaveAClass",
 		original: "return candidate, isAllowed\n", replacement: "return candidate, isAllowed && !candidate.IsOutsideClass\n",
 	},

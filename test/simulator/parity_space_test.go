@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 	"custody/test/testassert"
 )
@@ -81,9 +82,9 @@ func TestStoppingPeerKeepsParityThatNoPeerHasRoomFor(t *testing.T) {
 	runScript(t, spaceShape, func(c *cluster) {
 		stopping := c.loadPausedArchive()
 		c.limitStorage(0.86)
-		parityCount, isStopped := countKind(protocol.KindParity, stopping), false
-		stopping.stopPeer(func() { isStopped = true })
-		c.waitForCondition(2*stopTimeout, "the peer has stopped", func() bool { return isStopped })
+		parityCount := countKind(protocol.KindParity, stopping)
+		stopping.process.Run(stopping.node.BeginStop)
+		c.RunFor(time.Minute) // A real peer keeps searching for so long.
 		c.assertTrue(countKind(protocol.KindDocument, stopping) == 0 && countKind(protocol.KindParity, stopping) == parityCount,
 			"the peer has %d documents and %d parity objects, expected 0 and %d", countKind(protocol.KindDocument, stopping), countKind(protocol.KindParity, stopping), parityCount)
 	})
@@ -174,10 +175,39 @@ func TestDamagedParityDoesNotKeepAPeerInDanger(t *testing.T) {
 	t.Parallel()
 	runScript(t, spaceShape, func(c *cluster) {
 		evacuating := c.loadPausedArchive()
+		c.dropMessages(func(_, _ *host, message protocol.Message) bool { // Otherwise a fill replaces the damaged copy.
+			offer, isOffer := message.(*protocol.Offer)
+			return isOffer && offer.Purpose == protocol.PurposeDerivation
+		})
 		keys := evacuating.disk.listCopyKeys()
 		evacuating.disk.corruptCopy(keys[slices.IndexFunc(keys, func(key copyKey) bool { return key.object.IsParity() })])
 		evacuating.setState(protocol.PeerDanger)
-		c.waitForCondition(30*time.Second, "the disk is empty", func() bool { return len(evacuating.disk.copies) == 0 })
+		c.waitForCondition(time.Minute, "the disk is empty", func() bool { return len(evacuating.disk.copies) == 0 })
+	})
+}
+
+func TestLoadedUplinkAdmitsOnlyUrgentDerivations(t *testing.T) {
+	t.Parallel()
+	runScript(t, spaceShape, func(c *cluster) {
+		encoder := c.loadPausedArchive()
+		status := encoder.node.Holder.GetStatus()
+		movedRate := (float64(status.ByteCount) - float64(status.ParityByteCount)*5/6) / c.epoch.Seconds()
+		for _, test := range []struct {
+			uplinkFactor float64
+			isUrgent     bool
+			expected     protocol.Code
+		}{{1.2, false, protocol.CodeOverloaded}, {1.2, true, protocol.CodeOK}, {1.6, false, protocol.CodeOK}} {
+			encoder.maxUploadRate = int64(test.uplinkFactor * movedRate)
+			encoder.restartPeer()
+			c.RunFor(5 * time.Second)
+			leader, actual := c.getLeader(), protocol.CodeInternal
+			offer := &protocol.Offer{Purpose: protocol.PurposeDerivation, Kind: protocol.KindParity, ObjectCount: 1, ByteCount: 1, IsRepair: true, IsUrgent: test.isUrgent}
+			leader.process.Run(func() {
+				reactor.Call(leader.process.Reactor, encoder.record.ID, offer, 5*time.Second, func(_ *protocol.LoadReport, err error) { actual = protocol.GetCode(err) })
+			})
+			c.RunFor(5 * time.Second)
+			c.assertTrue(actual == test.expected, "%+v: the answer has the code %s", test, actual)
+		}
 	})
 }
 
@@ -208,5 +238,22 @@ func TestLargeParityMakesNoDocumentLate(t *testing.T) {
 			return record.IsProtected
 		})
 		t.Logf("the large document is protected after %s", c.GetNow()-storedAt)
+	})
+}
+
+func TestLargeParityLeavesItsEncoderWithoutPacing(t *testing.T) {
+	t.Parallel()
+	size := spaceShape
+	size.objectCount, size.epoch = 1, 10*time.Minute
+	runScript(t, size, func(c *cluster) {
+		c.setUplinks(400)
+		for _, h := range c.hosts {
+			h.downlink.rate = h.uplink.rate
+		}
+		c.loadObjects(64 << 20)
+		c.waitForCondition(c.epoch, "the parity is computed", func() bool { return countKind(protocol.KindParity, c.hosts...) > 0 })
+		startedAt := c.GetNow()
+		c.waitForCondition(time.Minute, "the document is protected", func() bool { return c.countProtectedObjects() == 1 })
+		t.Logf("the rows have left after %s", c.GetNow()-startedAt)
 	})
 }

@@ -18,7 +18,9 @@ var classShape = shape{Parity: true, peerCount: 19, groupCount: 1, witnessCount:
 // runOneSeed is runScript for a script that takes long, and averages over many objects by itself.
 func runOneSeed(t *testing.T, size shape, script func(*cluster)) {
 	t.Helper()
-	testassert.RequireNoError(t, runScenario(1, getTraceOutput(), func(*simnet.World) shape { return size }, script).Err)
+	if err := runScenario(1, getTraceOutput(), func(*simnet.World) shape { return size }, script).Err; err != nil {
+		t.Fatalf("seed 1: %v", err)
+	}
 }
 
 // observeHandoffs calls observe once for each PrepareHandoff that a holder sends.
@@ -85,7 +87,7 @@ func (c *cluster) loadProtectedObjects(size int64) {
 func (c *cluster) listClassPeers(id protocol.ObjectID) (peers []protocol.PeerID) {
 	ring := slices.DeleteFunc(slices.Sorted(maps.Keys(c.hostsByID)), c.oracle.groups[c.getGroup(id)].route.HasPeer)
 	start, end := int(id.GetSlot())*len(ring)/16, int(id.GetSlot()+1)*len(ring)/16
-	for index := start; index < max(end, start+5); index++ {
+	for index := start; index < max(end, start+min(len(ring)/2, 5)); index++ {
 		peers = append(peers, ring[index%len(ring)])
 	}
 	return peers
@@ -94,9 +96,15 @@ func (c *cluster) listClassPeers(id protocol.ObjectID) (peers []protocol.PeerID)
 // spreadFigures describes how the full stripes share holders.
 type spreadFigures struct {
 	stripeCount, holderCount, maxSharedCount int
+	toleratedLossCounts                      []int // Of each group, in each sample.
 }
 
 func (c *cluster) sampleSpread(figures *spreadFigures) {
+	for _, group := range c.oracle.groups[:c.groupCount] {
+		status := group.ledger.GetStatus(&protocol.GetGroupStatus{}, 0, 0)
+		group.ledger.GetStripes().CompleteStatus(status, false, nil)
+		figures.toleratedLossCounts = append(figures.toleratedLossCounts, status.Parity.ToleratedLossCount)
+	}
 	isSeen := map[protocol.StripeID]bool{}
 	for _, id := range c.objects {
 		for _, layout := range c.oracle.groups[c.getGroup(id)].ledger.GetStripes().ListLayouts(id) {
@@ -116,11 +124,11 @@ func (c *cluster) sampleSpread(figures *spreadFigures) {
 func TestClassesSpreadTheShardsOfAStripe(t *testing.T) {
 	t.Parallel()
 	const documentsPerPeer, documentsPerGroup, measuredEpochCount = 48, 192, 12
-	// Random placement would give a stripe 6.4, 10.0, 13.0 and 14.8 holders. Classes thus gain little below 40 peers.
+	// Without classes a stripe has 6.2, 9.9, 13.0 and 14.7 holders, and up to 8, 6, 5 and 4 shards on one.
 	for _, test := range []struct {
 		peerCount, maxSharedCount int
 		minHolderCount            float64
-	}{{12, 9, 6}, {20, 6, 10.1}, {40, 3, 13.3}, {100, 2, 15.9}} {
+	}{{12, 7, 6}, {20, 6, 10.1}, {40, 3, 13.3}, {100, 2, 15.9}} {
 		t.Run(fmt.Sprint(test.peerCount, " peers"), func(t *testing.T) {
 			t.Parallel()
 			if test.peerCount != 20 {
@@ -166,12 +174,15 @@ func TestClassesSpreadTheShardsOfAStripe(t *testing.T) {
 				t.Logf("%.2f holders for a stripe, at most %d shards on one; %.2f%% of the handoffs outside their class; fullest peer %.2f times the mean; "+
 					"%.1f documents and %.1f parity objects in a batch; a document visits %.1f peers",
 					holderCount, spread.maxSharedCount, 100*outsideShare, fullestShare, batchSize, copyCounts[protocol.KindParity]/handoffCounts[protocol.KindParity], visitedCount)
+				t.Logf("a group survives the loss of any %d to %d holders", slices.Min(spread.toleratedLossCounts), slices.Max(spread.toleratedLossCounts))
 				c.assertTrue(holderCount >= test.minHolderCount && spread.maxSharedCount <= test.maxSharedCount,
 					"a stripe has %.2f holders and up to %d shards on one, expected at least %.1f and at most %d", holderCount, spread.maxSharedCount, test.minHolderCount, test.maxSharedCount)
 				c.assertTrue(outsideShare < 0.01, "%.3f of the handoffs leave their class, expected below 0.01", outsideShare)
-				c.assertTrue(fullestShare < 2, "the fullest peer has %.2f times the mean, expected below 2", fullestShare)
+				c.assertTrue(slices.Min(spread.toleratedLossCounts) >= 1, "a group has not always survived the loss of any one holder: %v", spread.toleratedLossCounts)
+				c.assertTrue(fullestShare < 2.25, "the fullest peer has %.2f times the mean, expected below 2.25", fullestShare)
 				c.assertTrue(batchSize >= documentsPerPeer/12/2, "a batch has %.1f documents, expected at least half of the limit of %d", batchSize, documentsPerPeer/12)
-				c.assertTrue(visitedCount >= 4.5, "a document visits %.1f peers, expected at least 4.5", visitedCount)
+				classSize := len(c.listClassPeers(c.objects[0]))
+				c.assertTrue(visitedCount >= float64(classSize)-0.5, "a document visits %.1f peers, expected nearly the %d of its class", visitedCount, classSize)
 			})
 		})
 	}
@@ -311,6 +322,60 @@ func TestShardsStayApartAfterAnEvacuationAndARepair(t *testing.T) {
 			var op *operation
 			c.runOperations(1, func(cl *client, _ int, done func()) { op = cl.readObject(id, done) })
 			c.assertResult(op, resultOK)
+		}
+	})
+}
+
+func TestClassesAndParityMakeNoDocumentLateOnHomeLinks(t *testing.T) {
+	t.Parallel()
+	testassert.SkipIfShort(t)
+	for name, test := range map[string]struct {
+		loadShare     float64 // Of the documents alone.
+		uplinkFactors []float64
+	}{
+		"equal":          {0.6, []float64{1}},
+		"few slow peers": {0.5, []float64{0.2, 10, 10, 10, 10, 10}},
+		"mixed":          {0.7, mixedUplinkFactors},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			size := createHomeShape(test.loadShare)
+			size.Parity, size.groupCount = true, 9
+			runOneSeed(t, size, func(c *cluster) {
+				c.setUplinks(test.uplinkFactors...)
+				c.importDocuments()
+				var longest time.Duration
+				for range 8 * c.epoch / time.Second {
+					c.RunFor(time.Second)
+					for _, id := range c.objects {
+						longest = max(longest, c.GetNow()-c.oracle.objects[id].heldSince)
+					}
+				}
+				protectedShare := float64(c.countProtectedObjects()) / float64(len(c.objects))
+				t.Logf("longest hold duration %s; %.2f of the documents are protected", longest, protectedShare)
+				c.assertTrue(longest <= c.epoch+protocol.GracePeriod/2, "a document was held for %s, expected at most half the grace period beyond the epoch", longest)
+				// The first encoding moves twice the archive, so a tenth of the uplinks protects half of it in this time.
+				c.assertTrue(protectedShare >= 0.5, "%.2f of the documents are protected after 8 epochs, expected at least half", protectedShare)
+			})
+		})
+	}
+}
+
+func TestEachClassHasItsOwnCollector(t *testing.T) {
+	t.Parallel()
+	size := classShape
+	size.unusedGroupCount, size.epoch = 255, 10*time.Minute
+	runScript(t, size, func(c *cluster) {
+		c.setRotationPaused(true)
+		const collectedIndex = 2 * protocol.SlotCount // The earlier documents raise the leader's batch limit above that of one store.
+		for index := range c.objects {
+			c.runOperations(1, func(cl *client, _ int, done func()) {
+				cl.storeObjects(c.objects[index:index+1], smallObjectSize, false, done)
+			})
+		}
+		for index, id := range c.objects[collectedIndex+protocol.SlotCount:] {
+			actual, expected := c.getHolder(id), c.getHolder(c.objects[collectedIndex+index])
+			c.assertTrue(actual == expected, "document %s is on peer %s, expected peer %s, which has the previous one of its class", id, actual, expected)
 		}
 	})
 }

@@ -22,6 +22,10 @@ func TestRankCandidates(t *testing.T) {
 		expected   []protocol.PeerID
 	}{
 		"equal ones keep their order": {candidates: []Candidate{{ID: 3}, {ID: 1}, {ID: 2}}, expected: []protocol.PeerID{3, 1, 2}},
+		"a peer of the class that has declined precedes those outside it": {
+			candidates: []Candidate{{ID: 1, IsOutsideClass: true}, newDeclined(2, 8e6), {ID: 3, IsPreviousHolder: true}}, expected: []protocol.PeerID{3, 2, 1},
+		},
+		"the class yields to the deadline": {candidates: []Candidate{newDeclined(2, 8.3e6), {ID: 1, IsOutsideClass: true}}, expected: []protocol.PeerID{1, 2}},
 		"each preference outweighs all weaker ones": {
 			candidates: []Candidate{
 				{ID: 9, busyCount: 1, IsCollector: true},

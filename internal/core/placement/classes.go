@@ -10,8 +10,13 @@ import (
 // The shards of a stripe have different placement classes, and each class prefers its own part of the ring of peer IDs.
 // They therefore stay on different peers although no sender knows the stripe. journal/placement-classes.md has the measurements.
 
-// minClassSize leaves a sender three choices beside itself and the previous holder, so that an object does not alternate between two peers.
-const minClassSize = 5
+const (
+	// usualMinClassSize leaves a sender three choices beside itself and the previous holder.
+	usualMinClassSize = 5
+	// A class has at most half of a small ring, so that no peer is in more classes than a stripe has spare shards.
+	// It keeps minClassSize peers nevertheless, or an object would alternate between two.
+	minClassSize = 3
+)
 
 // ringRange is the peer IDs from first to last. It wraps around if last is lower.
 type ringRange struct{ first, last protocol.PeerID }
@@ -39,11 +44,11 @@ func (r holderRing) getHolder(index int) protocol.PeerID {
 	return holder
 }
 
-// getClassRange returns the sixteenth of the ring that a class prefers, widened to minClassSize. The ring must not be empty.
+// getClassRange returns the sixteenth of the ring that a class prefers, widened if that has too few peers. The ring must not be empty.
 func (r holderRing) getClassRange(class protocol.Slot) ringRange {
 	holderCount := r.countHolders()
 	start, end := int(class)*holderCount/protocol.SlotCount, int(class+1)*holderCount/protocol.SlotCount
-	end = max(end, start+min(minClassSize, holderCount))
+	end = max(end, start+min(usualMinClassSize, max(holderCount/2, minClassSize), holderCount))
 	return ringRange{r.getHolder(start), r.getHolder(end - 1)}
 }
 

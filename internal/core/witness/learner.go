@@ -74,11 +74,12 @@ func (r *repairer) removeLearner(learner protocol.Member) {
 	r.proposeRemoval(learner)
 }
 
-// countGroupCopies returns the recorded copies on a peer, and those on their way to it. It omits damaged ones, which cannot move.
+// countGroupCopies returns the recorded documents on a peer, and the copies on their way to it. It omits damaged ones, which cannot move.
+// It also omits parity, which follows all documents of its holder, so that a loaded uplink would keep the group from getting a voter.
 func (r *repairer) countGroupCopies(peer protocol.PeerID) (count int64) {
 	for _, load := range listHolders(r.leader.GetLedger()) {
 		if load.Holder == peer {
-			count += load.ObjectCount - load.DamagedCount + load.ParityCount
+			count += load.ObjectCount - load.DamagedCount
 		}
 	}
 	for pending := range r.leader.GetLedger().IterateTransfers() {

@@ -23,6 +23,7 @@ const (
 type Model struct {
 	HolderCount int // The peers that are no witness of the stripe's group.
 	// MinClassWidth is the number of holders to which a placement class is widened if its share of the ring has fewer.
+	// As in package placement, that ends at half of the holders, or at 3.
 	MinClassWidth int
 	// FallbackShare is the share of handoffs that go to any holder, because a deadline or danger overrides the class.
 	FallbackShare float64
@@ -58,7 +59,7 @@ func (d slotDistribution) addSlot(probability float64) (next slotDistribution) {
 // getClassRange returns the ring indexes that a class prefers. They wrap around at HolderCount.
 func (m Model) getClassRange(class int) (start, width int) {
 	start = class * m.HolderCount / slotCount
-	return start, min(m.HolderCount, max(m.MinClassWidth, (class+1)*m.HolderCount/slotCount-start))
+	return start, min(m.HolderCount, max(min(m.MinClassWidth, max(m.HolderCount/2, 3)), (class+1)*m.HolderCount/slotCount-start))
 }
 
 // getSlotProbability returns the probability that the object of a class is on one of holders.

@@ -195,11 +195,3 @@ func TestVolunteerIsToldWhenOnlyParityRemains(t *testing.T) {
 	}
 	harness.ExpectEmptyDisk(t, evacuating)
 }
-
-func TestLargeParityLeavesItsEncoderWithoutPacing(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Parity: true, GroupCount: 1, Epoch: time.Hour})
-	// At the pace of rotation, its 11 rows would need several minutes.
-	path := harness.WriteInputFile(t, "large", string(harness.GenerateSeededBytes(1, 24<<20)))
-	cluster.RunCommand("put", "papers/large", path, "--wait-protected", "--timeout", "45s").ExpectExitCode(0)
-}
