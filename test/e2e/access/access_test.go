@@ -158,6 +158,9 @@ func TestEachRoleCanSendOnlyItsOwnRequests(t *testing.T) {
 			if header, isHeader := message.(*protocol.StreamHeader); isHeader && caller.Role != peerRole {
 				header.Purpose = protocol.PurposeStore
 			}
+			if query, isConfirmation := message.(*protocol.ConfirmColumns); isConfirmation {
+				query.Requester = callers[1].Caller // The group also checks for whom a holder asks.
+			}
 			if request, isColumnRequest := message.(*protocol.ColumnRequest); isColumnRequest {
 				request.Transfer = 0
 				if caller.Role == peerRole { // A peer asks only for a derivation.
