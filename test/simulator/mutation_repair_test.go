@@ -31,7 +31,7 @@ var repairMutations = []mutation{
 	},
 	{
 		name: "backlog of an upgrade has no budget", file: "core/repairplan/packing.go", tests: "FinalizedUpgradeProtects",
-		original: "!byID[member.Copy.Object].IsBacklog", replacement: "true",
+		original: "!document.IsBacklog", replacement: "true",
 	},
 	{
 		name: "repair has no budget", file: "core/witness/parity_derivations.go", tests: "SplitCreates",

@@ -67,28 +67,14 @@ func interleaveClasses(classes [][]Document, turnCount int) (documents []Documen
 	return documents
 }
 
-// planNewStripes returns the stripes with a due member. It adds those that further stores would not improve, once they fill a derivation:
-// the rows of each derivation leave its encoder in up to 16 handoffs, however few they are.
-func planNewStripes(documents []NewDocument) (jobs []Job) {
-	pool, byID := make([]Document, len(documents)), make(map[protocol.ObjectID]*NewDocument, len(documents))
-	for index := range documents {
-		pool[index], byID[documents[index].Copy.Object] = documents[index].Document, &documents[index]
+func planNewStripes(documents []NewDocument) []Job {
+	pool, isRecent := make([]Document, len(documents)), map[protocol.ObjectID]bool{}
+	for index, document := range documents {
+		pool[index], isRecent[document.Copy.Object] = document.Document, !document.IsBacklog
 	}
-	var ready Derivation
-	for _, job := range packDocuments(pool, JobProtect) {
-		isDue, memberSize := false, int64(0)
-		for _, member := range job.Documents {
-			isDue, memberSize = isDue || byID[member.Copy.Object].IsDue, memberSize+member.Size
-			job.IsUnbudgeted = job.IsUnbudgeted || !byID[member.Copy.Object].IsBacklog
-		}
-		if isDue {
-			jobs = append(jobs, job)
-		} else if !savesEnough(job.getOutputSize(), memberSize) {
-			if !ready.hasRoom(job, protocol.MaxBatchSize) {
-				jobs, ready = append(jobs, ready.Jobs...), Derivation{}
-			}
-			ready.addJob(job)
-		}
+	jobs := packDocuments(pool, JobProtect)
+	for index := range jobs {
+		jobs[index].IsUnbudgeted = slices.ContainsFunc(jobs[index].Documents, func(member Document) bool { return isRecent[member.Copy.Object] })
 	}
 	return jobs
 }

@@ -15,11 +15,9 @@ import (
 	"custody/internal/protocol"
 )
 
-// NewDocument is an available document that is in no stripe.
+// NewDocument is an available document that is in no stripe, and no longer waits for further stores.
 type NewDocument struct {
 	Document
-	// IsDue means that the document may not wait for further stores to fill its stripe.
-	IsDue bool
 	// IsBacklog means that no recent store or waiting client accounts for the cost of its stripe, which therefore counts as repair.
 	IsBacklog bool
 }

@@ -123,7 +123,7 @@ func TestPlanOfOneStripe(t *testing.T) {
 }
 
 func TestOrderOfJobs(t *testing.T) {
-	group := Group{MayCreateStripes: true, CompactsStripes: true, Documents: []NewDocument{{Document: newDocument(9, 0, testSize), IsDue: true}}, Stripes: []Stripe{
+	group := Group{MayCreateStripes: true, CompactsStripes: true, Documents: []NewDocument{{Document: newDocument(9, 0, testSize)}}, Stripes: []Stripe{
 		parseStripe(1, "DDDDDDDDPPPPPPPP", func(s *Stripe) { s.IsSampled = true }),
 		parseStripe(2, "-DDDDDDDPPPPPPPP"),
 		parseStripe(3, "XDDDDDDDPPPPPPPP"),
@@ -152,19 +152,16 @@ func listDocuments(count int, size int64, template NewDocument) (documents []New
 }
 
 func TestPlanOfNewDocuments(t *testing.T) {
-	due, waiting := NewDocument{IsDue: true}, NewDocument{}
-	oneClass := []NewDocument{{Document: newDocument(1, 3, testSize), IsDue: true}, {Document: newDocument(2, 3, testSize), IsDue: true}}
+	recent := NewDocument{}
+	oneClass := []NewDocument{{Document: newDocument(1, 3, testSize)}, {Document: newDocument(2, 3, testSize)}}
 	for _, test := range []struct {
 		name      string
 		documents []NewDocument
 		expected  string
 	}{
-		{"a partial stripe waits", listDocuments(7, testSize, waiting), ""},
-		{"unless a member is due", append(listDocuments(7, testSize, waiting)[1:], listDocuments(1, testSize, due)...), "protect 7 members unbudgeted"},
-		{"full stripes wait for a full derivation", listDocuments(1024, testSize, waiting), ""},
-		{"and no longer", listDocuments(1032, testSize, waiting), strings.Repeat("; protect 8 members unbudgeted", 128)[2:]},
-		{"backlog is repair", listDocuments(9, testSize, NewDocument{IsDue: true, IsBacklog: true}), "protect 8 members; protect 1 members"},
-		{"short stripes go first", append(listDocuments(8, 2*testSize, due), listDocuments(3, testSize, due)...), "protect 3 members unbudgeted; protect 8 members unbudgeted"},
+		{"one recent store pays for its stripe", append(listDocuments(7, testSize, NewDocument{IsBacklog: true})[1:], listDocuments(1, testSize, recent)...), "protect 7 members unbudgeted"},
+		{"backlog is repair", listDocuments(9, testSize, NewDocument{IsBacklog: true}), "protect 8 members; protect 1 members"},
+		{"short stripes go first", append(listDocuments(8, 2*testSize, recent), listDocuments(3, testSize, recent)...), "protect 3 members unbudgeted; protect 8 members unbudgeted"},
 		{"a class has one slot", oneClass, "protect 1 members unbudgeted; protect 1 members unbudgeted"},
 	} {
 		if actual := describePlan(PlanWork(Group{Documents: test.documents, MayCreateStripes: true})); actual != test.expected {
@@ -205,7 +202,7 @@ func TestRestripingMustSaveATenth(t *testing.T) {
 
 func TestDerivationReadsFewBatches(t *testing.T) {
 	const batchLength = 256
-	random, documents := rand.New(rand.NewPCG(1, 1)), listDocuments(64*batchLength, 4096, NewDocument{IsDue: true})
+	random, documents := rand.New(rand.NewPCG(1, 1)), listDocuments(64*batchLength, 4096, NewDocument{})
 	for index := range documents {
 		documents[index].Copy.Transfer = protocol.TransferID(index/protocol.SlotCount/batchLength*protocol.SlotCount + index%protocol.SlotCount)
 		binary.BigEndian.PutUint64(documents[index].Copy.Object[:], random.Uint64())
@@ -226,7 +223,7 @@ func TestDerivationReadsFewBatches(t *testing.T) {
 }
 
 func TestTakeDerivation(t *testing.T) {
-	jobs := PlanWork(Group{MayCreateStripes: true, Documents: listDocuments(16, testSize, NewDocument{IsDue: true}), Stripes: []Stripe{
+	jobs := PlanWork(Group{MayCreateStripes: true, Documents: listDocuments(16, testSize, NewDocument{}), Stripes: []Stripe{
 		parseStripe(1, "dddDDDDDPPPPPPPP"), parseStripe(2, "XddDDDDDPPPPPPPP"), parseStripe(3, "dddDDDDDPPPPPPPP"),
 	}}).Jobs
 	const firstFill, ample = "fill 1 rows [0 1 2] members []", protocol.MaxBatchSize
@@ -253,7 +250,7 @@ func TestTakeDerivation(t *testing.T) {
 func TestNewStripeHasEightSpareShardsAndDistinctKeys(t *testing.T) {
 	random, keys := rand.New(rand.NewPCG(1, 1)), map[protocol.MemberKey]bool{{}: true}
 	for memberCount := 1; memberCount <= protocol.MaxColumnCount; memberCount++ {
-		plan := PlanWork(Group{Documents: listDocuments(memberCount, testSize, NewDocument{IsDue: true}), MayCreateStripes: true}).Jobs[0].BuildStripePlan(random)
+		plan := PlanWork(Group{Documents: listDocuments(memberCount, testSize, NewDocument{}), MayCreateStripes: true}).Jobs[0].BuildStripePlan(random)
 		for index, column := range plan.Columns {
 			isFiller := column.Version == 0
 			if keys[column.Key] || plan.ParitySlots.HasSlot(column.Slot) != isFiller || index > 0 && plan.Columns[index-1].Slot >= column.Slot {
@@ -348,7 +345,7 @@ func TestStoredBytesAfterRestriping(t *testing.T) {
 		var jobs []Job
 		for number := 1; number <= test.documentCount; number++ {
 			size := int64(meanSize * math.Exp(test.sigma*group.random.NormFloat64()-test.sigma*test.sigma/2))
-			arrived = append(arrived, NewDocument{Document: newDocument(number, protocol.Slot(group.random.IntN(protocol.SlotCount)), size), IsDue: true})
+			arrived = append(arrived, NewDocument{Document: newDocument(number, protocol.Slot(group.random.IntN(protocol.SlotCount)), size)})
 			group.documentSize += size
 			if number%test.arrivalCount == 0 {
 				jobs, arrived = append(jobs, PlanWork(Group{Documents: arrived, MayCreateStripes: true}).Jobs...), nil

@@ -16,9 +16,6 @@ const (
 	maxPacedEpoch = 10 * time.Minute
 	// Stores have stopped once none has ended for 1/quietDivisor of an epoch.
 	quietDivisor = 10
-	// Stores that end less than burstPause apart are a bulk load. Even full stripes then wait until they are due,
-	// because encoding costs three times as much as storing, and would slow the load on the same processors and disks.
-	burstPause = time.Second
 	// Stripes that waste space or have a deleted member are replaced every compactionEpochCount epochs. The budget covers
 	// all of a group's stripes within 7 more, so parity that depends on a deleted document is gone long before a day has passed.
 	compactionEpochCount = 6
@@ -244,6 +241,7 @@ func (p *parityPlanner) describeDocument(source *records.Object) repairplan.Docu
 }
 
 // listNewDocuments holds documents back while stores keep arriving, for at most half an epoch, so that their stripes fill with similar sizes.
+// Even a full stripe waits, because encoding costs three times as much as storing, and would slow a bulk load on the same processors and disks.
 func (p *parityPlanner) listNewDocuments() (listed []repairplan.NewDocument) {
 	now, epoch, table := p.reactor.GetNow(), p.getPacedEpoch(), p.getStripes()
 	if !p.isHoldingBack {
@@ -263,11 +261,11 @@ func (p *parityPlanner) listNewDocuments() (listed []repairplan.NewDocument) {
 		if counts[isBacklog] >= maxPlannedDocumentCount && !isAwaited || table.GetAvailability(source) != stripes.Available || p.deriver.isDeferred(jobKey{document: id}) {
 			continue
 		}
-		isDue := isAwaited || isBacklog || version <= p.dueEnd
-		isHeldBack = isHeldBack || !isDue
-		if isDue || now-p.lastStoreAt >= burstPause {
+		if isAwaited || isBacklog || version <= p.dueEnd {
 			counts[isBacklog]++
-			listed = append(listed, repairplan.NewDocument{Document: p.describeDocument(source), IsBacklog: isBacklog, IsDue: isDue})
+			listed = append(listed, repairplan.NewDocument{Document: p.describeDocument(source), IsBacklog: isBacklog})
+		} else {
+			isHeldBack = true
 		}
 	}
 	p.awaited, p.isHoldingBack, p.isPlanPending = awaited, isHeldBack, p.isPlanPending || isHeldBack
