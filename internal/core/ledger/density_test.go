@@ -161,9 +161,9 @@ func (a *rotatedArchive) deriveAndDisperse(plans []protocol.StripePlan) {
 	}
 }
 
-// The test is not parallel, because it measures the heap of the whole process. The collector adds a tenth, and the target is 450 resident bytes.
+// The test is not parallel, because it measures the heap of the whole process. A witness has about an eighth more resident.
 func TestBytesPerProtectedDocument(t *testing.T) {
-	const documentCount, heapLimit, snapshotLimit = 100_000, 450 * 10 / 11, 260
+	const documentCount, heapLimit, snapshotLimit = 100_000, 410, 260
 	before := getLiveHeapSize()
 	a := newRotatedArchive(documentCount, fullScaleBatchLength)
 	a.protectDocuments()
