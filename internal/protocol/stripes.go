@@ -37,7 +37,10 @@ func (s SlotSet) CountSlots() int { return bits.OnesCount16(uint16(s)) }
 // IterateSlots yields the slots of the set in ascending order.
 func (s SlotSet) IterateSlots() iter.Seq[Slot] {
 	return func(yield func(Slot) bool) {
-		for rest := uint16(s); rest != 0 && yield(Slot(bits.TrailingZeros16(rest))); rest &= rest - 1 {
+		for rest := uint16(s); rest != 0; rest &= rest - 1 {
+			if !yield(Slot(bits.TrailingZeros16(rest))) {
+				return
+			}
 		}
 	}
 }
