@@ -91,15 +91,26 @@ func (s *scenario) runAbsence(ctx context.Context, stageName string, events []si
 }
 
 // findMaxOverdueCount samples the overdue documents of the peers that have not slept, until ctx ends.
+// A group without a majority owes no handoff, so its documents count again only one grace period after it has answered.
 func (s *scenario) findMaxOverdueCount(ctx context.Context) (maxCount int64) {
+	countOverdue := func(load protocol.HolderLoad) int64 {
+		if _, hasSlept := s.sleptPeers.Load(load.Holder); hasSlept {
+			return 0
+		}
+		return load.OverdueCount
+	}
+	failedAt := make([]time.Time, s.admin.GetArchive().GroupCount)
 	for concurrency.SleepFor(ctx, s.SamplingPeriod) == nil {
-		statuses, _ := s.collectGroupStatuses(ctx) // A group without a majority owes no handoff.
-		maxCount = max(maxCount, sumHolderLoads(statuses, func(load protocol.HolderLoad) int64 {
-			if _, hasSlept := s.sleptPeers.Load(load.Holder); hasSlept {
-				return 0
+		statuses, _ := s.collectGroupStatuses(ctx) // The nil statuses show the failures.
+		var count int64
+		for id, status := range statuses {
+			if status == nil {
+				failedAt[id] = time.Now()
+			} else if time.Since(failedAt[id]) > protocol.GracePeriod {
+				count += sumHolderLoads(countOverdue, status)
 			}
-			return load.OverdueCount
-		}))
+		}
+		maxCount = max(maxCount, count)
 	}
 	return maxCount
 }

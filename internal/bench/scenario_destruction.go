@@ -79,13 +79,13 @@ func (s *scenario) measureRebuild(ctx context.Context) error {
 		}
 		return s.waitForParity(ctx, func(statuses []*protocol.GroupStatus) error {
 			lostCount = 0
-			decodableCount := sumHolderLoads(statuses, func(load protocol.HolderLoad) int64 {
+			decodableCount := sumHolderLoads(func(load protocol.HolderLoad) int64 {
 				if !slices.Contains(destroyed, load.Holder) {
 					return 0
 				}
 				lostCount += load.UndecodableCount
 				return load.ObjectCount - load.UndecodableCount
-			})
+			}, statuses...)
 			if decodableCount > 0 {
 				return fmt.Errorf("%d decodable documents of revoked peers are not rebuilt", decodableCount)
 			}

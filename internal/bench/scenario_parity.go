@@ -122,17 +122,17 @@ func (s *scenario) waitForParity(ctx context.Context, check func([]*protocol.Gro
 	}
 }
 
-// collectGroupStatuses returns the statuses, with their holders, of the groups that answer, and an error unless all do.
+// collectGroupStatuses returns the status of each group, with its holders. Beside an error, those of the groups that have failed are nil.
 func (s *scenario) collectGroupStatuses(ctx context.Context) ([]*protocol.GroupStatus, error) {
 	statuses := make([]*protocol.GroupStatus, s.admin.GetArchive().GroupCount)
 	failures := make([]error, len(statuses))
 	concurrency.VisitIndexes(ctx, len(statuses), pollConcurrency, func(index int) {
 		_, statuses[index], failures[index] = s.admin.GetGroupStatus(ctx, protocol.GroupID(index), protocol.GetGroupStatus{IncludeHolders: true})
 	})
-	return slices.DeleteFunc(statuses, func(status *protocol.GroupStatus) bool { return status == nil }), errors.Join(ctx.Err(), errors.Join(failures...))
+	return statuses, errors.Join(ctx.Err(), errors.Join(failures...))
 }
 
-func sumHolderLoads(statuses []*protocol.GroupStatus, getCount func(protocol.HolderLoad) int64) (sum int64) {
+func sumHolderLoads(getCount func(protocol.HolderLoad) int64, statuses ...*protocol.GroupStatus) (sum int64) {
 	for _, status := range statuses {
 		for _, load := range status.Holders {
 			sum += getCount(load)
