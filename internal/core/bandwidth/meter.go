@@ -61,7 +61,7 @@ func (l *Link) closeWindow() {
 // checkEstimate requests a measurement if the streams contradict the estimate. Their receivers may be the cause, so they never lower it.
 func (l *Link) checkEstimate() {
 	l.closeWindow()
-	if l.IsUnlimited() {
+	if l.isUnlimited() {
 		l.checkUnlimitedEstimate()
 		return
 	}

@@ -270,10 +270,8 @@ func (p *batchPolicy) planHandoff(head *batch, countLimit int) *handoff {
 		// The deadline of a first hold duration only spreads the load, so missing it justifies no haste.
 		outgoing.deadline = max(head.hold.deadline, head.hold.acquiredAt+epoch*minHoldPercent/100)
 	}
-	// A late stream exceeds its pace, and makes the peer decline documents. But a stripe protects nothing until its rows have left
-	// the encoder, which would take minutes for large rows at that pace, and on an unlimited link they delay no document.
-	isHurried := head.hold.isDisplaced && p.link.IsUnlimited()
-	if outgoing.class.Kind == protocol.KindParity && !isHurried {
+	if outgoing.class.Kind == protocol.KindParity {
+		// A late stream exceeds its pace, and makes the peer decline documents.
 		outgoing.deadline = max(outgoing.deadline, now+protocol.GracePeriod)
 	}
 	if isEvacuating {
