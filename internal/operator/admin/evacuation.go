@@ -41,7 +41,7 @@ type Evacuation struct {
 func (e *Evacuation) checkCompleteness() error {
 	var causes []string
 	if len(e.RevokedPeers) > 0 {
-		causes = append(causes, fmt.Sprintf("the revoked peers %v report nothing, and have %d recorded copies, which 'custody salvage ID' moves, or wipes if they were rebuilt elsewhere", e.RevokedPeers, e.CopyCount))
+		causes = append(causes, fmt.Sprintf("the revoked peers %v report nothing, and have %d recorded documents or other copies, which 'custody salvage ID' moves, or wipes if they were rebuilt elsewhere", e.RevokedPeers, e.CopyCount))
 	}
 	if e.ExpiredPeerCount > 0 {
 		causes = append(causes, fmt.Sprintf("the failure domain of %d long-absent peers has expired, and their disks may have obsolete copies or a custody log: "+
