@@ -31,13 +31,16 @@ Planning a compaction of 4,900 stripes takes 12 ms, and packing 16,384 documents
 
 ## The budget
 
-A token bucket with a capacity of one epoch's budget allows twice that in one epoch. So each derivation instead delays the next, at 16% an epoch, and reads at most 4%.
+A token bucket with a capacity of one epoch's budget allows twice that in one epoch. So each derivation instead delays the next, and the rate leaves room for one derivation: it is 16% an epoch in a small group, and nearly 20% in one of 39,000 documents.
 The floor is 32 KiB/s for each peer. A fixed floor for each group, such as 16 MiB, would be 11 Mbit/s for each of 20 peers with 1,024 groups.
 
 Stripes with at most three spare shards are **not** exempt. In a 60/40 split 83% of the stripes are such, so the budget would bound nothing. They go first, and loaded encoders accept them.
 
 With 60 simulated peers, repair read 0.8 to 1.1 times the documents' bytes in eight epochs of a split, and 1.1 to 1.5 times in a night of a third of the peers.
 Absences of 5% of the peers at a time cost 1 to 2% an epoch. Filling at the first missing slot cost 12%.
+
+**The budget does not save every stripe of every night.** When 20 of 55 holders fell asleep within six epochs, 30 of 32 nights left every document readable, and the other two left 5 and 25 of 256 unreadable until morning: 0.37% on average.
+In the worst, 12 peers left within 3 epochs, and 25 of 32 stripes were due at once, of which the budget fills 5 an epoch. I had expected no such night, and the first version of the test asserted that.
 
 One backoff for all new stripes was wrong: a document whose parity fitted no peer lengthened it to an epoch, and small documents were then refused for lack of space.
 An oversized stripe now backs off alone.

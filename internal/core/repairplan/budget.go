@@ -1,6 +1,10 @@
 package repairplan
 
-import "time"
+import (
+	"time"
+
+	"custody/internal/protocol"
+)
 
 const (
 	// budgetShare of a group's document bytes is what its repair may read in one epoch. That bounds the cost of a split or a night.
@@ -25,7 +29,7 @@ func NewBudget(epoch time.Duration, documentSize int64, peerCount, groupCount in
 }
 
 // GetBurstSize returns the bytes that one derivation may read.
-func (b Budget) GetBurstSize() int64 { return b.EpochSize / burstCount }
+func (b Budget) GetBurstSize() int64 { return min(b.EpochSize/burstCount, protocol.MaxBatchSize) }
 
 // GetPause returns the time from the start of a derivation that reads readSize bytes to that of the next.
 // It is at most one epoch, so that a stripe which alone exceeds the budget does not stop all other repair.

@@ -271,8 +271,8 @@ func TestBudget(t *testing.T) {
 	}
 	budget := NewBudget(epoch, 10e9, 12_000, 1024)
 	for _, readSize := range []int64{budget.GetBurstSize(), budget.GetBurstSize() / 7} {
-		if total := (int64(epoch/budget.GetPause(readSize)) + 1) * readSize; total > 2e9 || total < 1.6e9 {
-			t.Errorf("derivations of %d bytes read %d in one epoch, expected 16 to 20%% of 10e9", readSize, total)
+		if total := (int64(epoch/budget.GetPause(readSize)) + 1) * readSize; total > 2e9 || total < 1.95e9 {
+			t.Errorf("derivations of %d bytes read %d in one epoch, expected nearly 20%% of 10e9", readSize, total)
 		}
 	}
 	if pause := budget.GetPause(100e9); pause != epoch {
