@@ -257,8 +257,12 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 
 func (s *store) handleOutcome(receiver protocol.PeerID, outcome *protocol.Outcome) {
 	s.upload = nil
+	// A stored part is progress, so the rest of a split batch pays neither backoff nor time for the refusals that led to the split.
 	if slices.Contains(outcome.Codes, protocol.CodeOK) {
-		s.retrier.retryCount = 0 // The rest of a split batch must not pay for the refusals that led to the split.
+		s.retrier.retryCount = 0
+		if len(s.laterWrites) > 0 {
+			s.retrier.deadline = max(s.retrier.deadline, s.client.writeTimeout-s.getResolutionTimeout()+s.client.reactor.GetNow())
+		}
 	}
 	for index, w := range s.writes {
 		if outcome.Codes[index] == protocol.CodeOK {
