@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"custody/internal/base/concurrency"
 	"custody/internal/core/operation"
 	"custody/internal/network/stream"
 	"custody/internal/parity"
@@ -107,10 +108,15 @@ type watchedBody struct {
 // watchBody cancels exchange only if hasAlternative reports that other peers can supply the rest. Waiting is otherwise the best chance.
 func (c *Client) watchBody(body io.ReadCloser, exchange *exchangeHandle, sender PeerID, hasAlternative func(context.Context) bool) io.ReadCloser {
 	timer := time.AfterFunc(bodyCheckDelay, func() {
-		byteCount := exchange.GetByteCount()
-		// On a congested link the failure of a ping proves nothing, and further sources would add load.
-		if !c.isCongested() && c.checkPresence(exchange.ctx, sender, ObjectID{}) != nil && !c.isCongested() && hasAlternative(exchange.ctx) && exchange.GetByteCount() == byteCount {
-			exchange.Cancel()
+		for byteCount := exchange.GetByteCount(); ; {
+			// On a congested link the failure of a ping proves nothing, and further sources would add load.
+			isAbsent := !c.isCongested() && c.checkPresence(exchange.ctx, sender, ObjectID{}) != nil && !c.isCongested()
+			if isAbsent && hasAlternative(exchange.ctx) && exchange.GetByteCount() == byteCount {
+				exchange.Cancel()
+			}
+			if concurrency.SleepFor(exchange.ctx, bodyCheckDelay) != nil || exchange.GetByteCount() != byteCount {
+				return
+			}
 		}
 	})
 	timer.Stop()

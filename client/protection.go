@@ -122,8 +122,9 @@ func (w *ProtectionWaiter) GetPendingCount() int64 { return w.pendingCount.Load(
 func (w *ProtectionWaiter) Wait(ctx context.Context) (stranded map[ObjectID]Version, err error) {
 	settings := w.client.getSettings()
 	w.stranded = map[ObjectID]Version{}
+	err = w.client.checkActive(ctx)
 	switch {
-	case w.GetPendingCount() == 0:
+	case err != nil || w.GetPendingCount() == 0:
 	case settings.IsParityOff:
 		err = newObstacleError(protocol.ObstacleOff)
 	case !settings.HasParityFormat: // The witnesses may not know the request.
@@ -131,7 +132,7 @@ func (w *ProtectionWaiter) Wait(ctx context.Context) (stranded map[ObjectID]Vers
 	default:
 		err = w.pollGroups(ctx, w.client.options.Timeout+2*settings.Epoch+time.Duration(w.largestSize)*parityDurationPerByte)
 	}
-	return w.stranded, err
+	return w.stranded, addContextError(ctx, err)
 }
 
 // pollGroups asks a group that has failed no more, so that its timeout does not delay the others again.
@@ -144,7 +145,7 @@ func (w *ProtectionWaiter) pollGroups(ctx context.Context, stallTimeout time.Dur
 			return w.client.CheckLink(results[index])
 		})
 		if linkErr != nil {
-			return addContextError(ctx, newCancellationError(linkErr))
+			return newCancellationError(linkErr)
 		}
 		var remaining []GroupID
 		for index, group := range groups {

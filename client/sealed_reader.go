@@ -112,7 +112,7 @@ func (r *sealedReader) openBody() (err error) {
 		r.closeBody()
 		r.body, step.err = r.client.openDecodedBody(step.decoding)
 		r.hasDecoded = true
-	} else if step.err == nil && r.body != nil && step.header.Location.IsStriped && step.header.Length > prefetchSize {
+	} else if step.err == nil && r.body != nil && step.header.Location.IsStriped {
 		r.body = r.client.watchBody(r.body, r.exchange, step.header.Location.Holder, r.isDecodable)
 	}
 	if step.err != nil {

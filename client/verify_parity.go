@@ -14,12 +14,12 @@ import (
 // It makes one attempt, and does not ask the holder. CodeCorrupt means that the stripe is wrong, which it also
 // reports to the group. CodeMissing means that the version is in no stripe.
 func (c *Client) VerifyParity(ctx context.Context, id ObjectID) (err error) {
-	defer func() { err = wrapError("decode", id.String(), err) }()
-	ctx, closeSources := context.WithCancel(ctx)
+	defer func() { err = wrapError("decode", id.String(), addContextError(ctx, err)) }()
+	sourceContext, closeSources := context.WithCancel(ctx)
 	defer closeSources()
 	steps := make(chan readStep, 1)
 	c.session.RunEvent(func() {
-		options := operation.ReadOptions{Object: id, Timeout: c.getTimeout(ctx), Downloader: &sealedReader{client: c, ctx: ctx}}
+		options := operation.ReadOptions{Object: id, Timeout: c.getTimeout(ctx), Downloader: &sealedReader{client: c, ctx: sourceContext}}
 		c.operations.DecodeFromParity(options, func(decoding *operation.Decoding, err error) { steps <- readStep{decoding: decoding, err: err} })
 	})
 	step, err := awaitValue(ctx, c, steps)

@@ -106,7 +106,7 @@ func extractError(result reflect.Value) (err error) {
 
 func TestEveryCallIsRefusedIfItCannotProceed(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	cluster := testcluster.Start(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true}) // Without parity, AwaitProtection asks no group.
 	documents := testcluster.Documents{classifiedName: []byte("original")}
 	cluster.PutDocuments(documents)
 	expectRefusals := func(ctx context.Context, condition string, archive *client.Client, causes ...error) {
