@@ -15,6 +15,7 @@ Each detector was removed by itself, and each removal loses an acknowledged stor
 | No survivor reaches the route | `TestRecoveryKeepsAnAbortedStoreOfASurvivorThatLacksTheRoute/before_the_route's_position` |
 | A survivor contradicts the route | The same test, `beyond_it` |
 | A survivor has the proof of `DisqualifyGroup` | `TestRecoveryKeepsAnAbortedStoreOfADisqualifiedSurvivor` |
+| Most voters have lost writes | `TestRecoveryKeepsAnAbortedStoreOfAMajorityThatHasLostWrites`. The simulator cannot resume a process from memory, so the test sends the watermarks itself. |
 | No wipe before every ledger has merged (`fork_awaited.go`) | `TestRecoveryKeepsAnAbortedStoreUntilTheOtherSurvivorHasMerged` |
 | Two ledgers have different writes (`fork_writes.go`) | `TestOutdatedSurvivorKeepsAStoreThatAResumedLeaderHasLost`, in package `ledger` |
 | One ledger lists what the other has ended (`fork_contradictions.go`) | `TestSurvivorKeepsAStoreThatAResumedLeaderHasAborted`, in package `ledger` |
@@ -22,14 +23,10 @@ Each detector was removed by itself, and each removal loses an acknowledged stor
 
 The two comparisons of ledgers also run when a merge is applied. Without them, a replica would apply a stored or replicated merge differently from `c229af4`.
 
-## What was deleted
-
-- The monitors of watermarks, whose job the new monitors do.
-- Three clauses of `mayBeForked`: a contradicted route, the proof of `DisqualifyGroup`, and a majority that has lost writes. One rule replaces them: *a survivor is disqualified*.
-  The first two imply it, except on a survivor that is intact itself, whose ledger the merge compares. The third adds only short logs beside one that reaches the route, which the merge compares too.
-
-The general rule also fires for one damaged log among intact survivors. Such a recovery keeps the remaining copies of deleted versions until the administrator discards them.
+Only the monitors of watermarks were deleted, whose job the new monitors do.
 
 ## Rejected
 
-Never wiping on a missing record would make every detector unnecessary. A ledger has no tombstones, so every recovery would keep the copies of deleted documents.
+- **One rule for three clauses of `mayBeForked`:** assume a fork if any survivor is disqualified (`48f4374a`). It saved 33 lines and passed the recovery tests on 200 new seeds.
+  But it also fires for one damaged log among intact survivors. A deleted version with a remaining copy then blocks its name and every listing until the administrator discards it.
+- **Never wiping on a missing record** would make every detector unnecessary. A ledger has no tombstones, so every recovery would have that cost.

@@ -15,11 +15,19 @@ var recoveryMutations = []mutation{
 	},
 	{
 		name: "silence of a survivor behind the route wipes", file: "core/recovery/forks.go", tests: "SurvivorThatLacksTheRoute",
-		original: "len(p.sources) > 0 &&", replacement: "false &&",
+		original: " || p.isRouteUnreached()", replacement: "",
+	},
+	{
+		name: "silence of a survivor that contradicts the route wipes", file: "core/recovery/forks.go", tests: "SurvivorThatLacksTheRoute",
+		original: "slices.ContainsFunc(p.sources, p.contradictsRoute) || ", replacement: "",
+	},
+	{
+		name: "silence of a majority that has lost writes wipes", file: "core/recovery/forks.go", tests: "MajorityThatHasLostWrites",
+		original: "p.hasMajorityLostWrites() || ", replacement: "",
 	},
 	{
 		name: "silence of a disqualified survivor wipes", file: "core/recovery/forks.go", tests: "AbortedStoreOfADisqualifiedSurvivor",
-		original: "return found.IsRetired", replacement: "return false",
+		original: "slices.ContainsFunc(p.sources, isGroupDisqualified)", replacement: "false",
 	},
 	{
 		name: "uncommitted copy of an evacuation is not offered", file: "core/recovery/candidates.go", tests: "InterruptedEvacuation",

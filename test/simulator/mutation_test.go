@@ -31,7 +31,7 @@ type mutation struct {
 var withoutTimelineIDs = []mutation{
 	{file: "core/ledger/recoverystate/fork_timelines.go", original: "!s.HasExtendedMetadata() || origin.History == 0 ||", replacement: "true ||"},
 	{file: "core/ledger/generations.go", original: "InheritSpans(projected.ledger.timeline.GetSpans(),", replacement: "InheritSpans(nil,"},
-	{file: "core/recovery/forks.go", original: "return found.IsRetired", replacement: "return false"},
+	{file: "core/multiraft/foreign_copies.go", original: "return rolledBackCount >", replacement: "return false && rolledBackCount >"},
 }
 
 func writeCombinedOverlay(t *testing.T, applied ...mutation) string {

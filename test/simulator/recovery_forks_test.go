@@ -72,28 +72,58 @@ func TestRecoveryKeepsAnAbortedStoreOfASurvivorThatLacksTheRoute(t *testing.T) {
 	}
 }
 
-// Two witnesses resume from snapshots of their machines. The third has the commit, and exposes neither of them before the recovery.
-func TestRecoveryKeepsAnAbortedStoreUntilTheOtherSurvivorHasMerged(t *testing.T) {
+// abortOnResumedMajority resumes a majority from snapshots of their machines, while every other peer is off. The intact witnesses have the commit.
+func (c *cluster) abortOnResumedMajority() (resumed, intact []*host, stored []protocol.Record) {
+	c.waitForTrustedReplicas()
+	witnesses := c.listWitnesses()
+	resumed, intact = witnesses[:c.witnessCount/2+1], witnesses[c.witnessCount/2+1:]
+	var watermarks []watermarkMap
+	for _, h := range resumed {
+		watermarks = append(watermarks, maps.Clone(h.watermarks))
+	}
+	backups, _ := c.storeAfterBackupOfItsTransfer()
+	c.RunFor(2 * time.Second)
+	c.oracle.hasForked = true
+	c.cutPowerOfAllHosts()
+	for index, h := range resumed {
+		h.disk.restoreImage(backups[index].image)
+		h.watermarks = watermarks[index]
+		h.startPeer()
+	}
+	c.RunFor(time.Minute)
+	return resumed, intact, c.listOracleRecords()
+}
+
+// A real snapshot keeps the ID of its boot, so the intact witness has only a higher watermark, and no proof of a rollback.
+func TestRecoveryKeepsAnAbortedStoreOfAMajorityThatHasLostWrites(t *testing.T) {
 	t.Parallel()
 	runScript(t, restoreShape, func(c *cluster) {
-		c.waitForTrustedReplicas()
-		witnesses := c.listWitnesses()
-		watermarks := []watermarkMap{maps.Clone(witnesses[0].watermarks), maps.Clone(witnesses[1].watermarks)}
-		backups, _ := c.storeAfterBackupOfItsTransfer()
-		c.RunFor(2 * time.Second)
-		stored, intact, receiver := c.listOracleRecords(), witnesses[2], c.getHolder(c.objects[0])
-		c.oracle.hasForked = true
-		c.cutPowerOfAllHosts()
-		for index, backup := range backups[:2] {
-			backup.host.disk.restoreImage(backup.image)
-			backup.host.watermarks = watermarks[index]
-			backup.host.startPeer()
+		resumed, intact, stored := c.abortOnResumedMajority()
+		for index, h := range resumed {
+			sender, mark := resumed[1-index].process, protocol.Watermark{Replica: h.node.Witness.GetReplicaState(0).Replica, Sequence: 1 << 20}
+			sender.Run(func() {
+				sender.Reactor.Notify(h.record.ID, &protocol.RecordWatermarks{Watermarks: []protocol.Watermark{mark}})
+			})
 		}
-		c.RunFor(time.Minute)
-		witnesses[1].destroyHost()
+		c.RunFor(time.Second)
+		intact[0].destroyHost()
+		c.startPeersExcept()
+		c.requirePlan().requireFinish()
+		c.assertLostStoreIsKept(stored)
+	})
+}
+
+// The two survivors cannot reach each other, so neither has evidence of the fork before the merge.
+func TestRecoveryKeepsAnAbortedStoreUntilTheOtherSurvivorHasMerged(t *testing.T) {
+	t.Parallel()
+	size := restoreShape
+	size.peerCount, size.witnessCount = 12, 5
+	runScript(t, size, func(c *cluster) {
+		resumed, intact, stored := c.abortOnResumedMajority()
+		receiver, survivors := c.getHolder(c.objects[0]), []*host{resumed[0], intact[0]}
+		c.destroyWitnesses(survivors...)
 		c.holdMessages(func(from, to *host, message protocol.Message) bool {
-			_, isAnswer := message.(*protocol.ReplicaState)
-			return from == intact && to == witnesses[0] && isAnswer || to == intact && hasRaftMessage(message) || isGroupRequest[*protocol.MergeSurvivor](from, to, message)
+			return slices.Contains(survivors, from) && slices.Contains(survivors, to) || isGroupRequest[*protocol.MergeSurvivor](from, to, message)
 		})
 		c.startPeersExcept()
 		c.RunFor(10 * time.Second)

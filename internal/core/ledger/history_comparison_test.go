@@ -29,17 +29,17 @@ func (f *fixture) beginGenerationWithLog(log UnconfirmedLog) {
 	f.BeginGeneration(protocol.GroupConfig{Position: protocol.NewPosition(1, 1), Members: f.GetGroupConfig().Members}, 0, log)
 }
 
-// adoptStore offers the copy of a store, whose Commit the holder does not remember, and opens the group.
-func (f *fixture) adoptStore(name string, prepared protocol.HistoryPoint) {
+// adoptLostStore offers the copy of the store of the name "lost", whose Commit the holder does not remember, and opens the group.
+func (f *fixture) adoptLostStore(prepared protocol.HistoryPoint) {
 	transfer := protocol.TransferID(prepared.Position)
-	f.applyCommand(writer, &protocol.Adopt{Holder: peerB, Labels: []protocol.Label{newLabel(name, transfer, transfer)}, Origins: []protocol.HistoryPoint{prepared}})
+	f.applyCommand(writer, &protocol.Adopt{Holder: peerB, Labels: []protocol.Label{newLabel("lost", transfer, transfer)}, Origins: []protocol.HistoryPoint{prepared}})
 	f.openGroup()
 }
 
-func (f *fixture) expectKeptStore(name string, prepared protocol.HistoryPoint) {
+func (f *fixture) expectLostStoreIsKept(prepared protocol.HistoryPoint) {
 	f.t.Helper()
-	f.expectCopyStatus(name, protocol.TransferID(prepared.Position), protocol.TransferID(prepared.Position), protocol.CopyStatusOrphaned)
-	f.expectLookup(name, protocol.CodeUnrecovered)
+	f.expectCopyStatus("lost", protocol.TransferID(prepared.Position), protocol.TransferID(prepared.Position), protocol.CopyStatusOrphaned)
+	f.expectLookup("lost", protocol.CodeUnrecovered)
 }
 
 // newFiller returns an entry that changes no record.
@@ -73,8 +73,8 @@ func TestSilenceOfAnotherHistoryEndsNoStoreOfTheFreshestLog(t *testing.T) {
 
 				intact.beginGenerationWithLog(log)
 				intact.mergeLedger(restored, UnconfirmedLog{LastTerm: restoredTerm, Entries: []protocol.LogEntry{newFiller(2)}})
-				intact.adoptStore("lost", prepared)
-				intact.expectKeptStore("lost", prepared)
+				intact.adoptLostStore(prepared)
+				intact.expectLostStoreIsKept(prepared)
 			}
 		}
 	}
@@ -91,8 +91,8 @@ func TestForkIsFoundBehindASurvivorThatHasAppliedNoneOfIt(t *testing.T) {
 	lagging.beginGenerationWithLog(UnconfirmedLog{LastTerm: 2, Entries: slices.Repeat([]protocol.LogEntry{newFiller(2)}, 4)})
 	lagging.mergeLedger(restored, UnconfirmedLog{LastTerm: 2})
 	lagging.mergeLedger(intact, UnconfirmedLog{LastTerm: 3})
-	lagging.adoptStore("lost", intact.GetTimeline().GetLastCommand())
-	lagging.expectKeptStore("lost", intact.GetTimeline().GetLastCommand())
+	lagging.adoptLostStore(intact.GetTimeline().GetLastCommand())
+	lagging.expectLostStoreIsKept(intact.GetTimeline().GetLastCommand())
 }
 
 // Each survivor has a prefix of one log, and one also has entries of a deposed leader.
@@ -144,8 +144,8 @@ func TestOutdatedSurvivorKeepsAStoreThatAResumedLeaderHasLost(t *testing.T) {
 	resumed.storeObjects(peerA, "later")
 	resumed.beginGeneration()
 	resumed.mergeLedger(intact, UnconfirmedLog{})
-	resumed.adoptStore("lost", prepared)
-	resumed.expectKeptStore("lost", prepared)
+	resumed.adoptLostStore(prepared)
+	resumed.expectLostStoreIsKept(prepared)
 }
 
 // The resumed leader has kept its timeline ID, and has applied no write at a position that the other survivor has applied.
@@ -158,8 +158,8 @@ func TestSurvivorKeepsAStoreThatAResumedLeaderHasAborted(t *testing.T) {
 	intact.commitObjects(peerB, lost, "lost")
 	intact.beginGeneration()
 	intact.mergeLedger(resumed, UnconfirmedLog{})
-	intact.adoptStore("lost", prepared)
-	intact.expectKeptStore("lost", prepared)
+	intact.adoptLostStore(prepared)
+	intact.expectLostStoreIsKept(prepared)
 }
 
 // Only the lost majority has the Commit, which is the origin of both copies of the batch.

@@ -47,3 +47,14 @@ func (l *Leader) DisqualifyGroup(peer protocol.PeerID) {
 	r.sendWatermarks(proof)
 	r.mergeWatermarks(proof)
 }
+
+// IsMajorityRolledBack reports whether marks prove a rollback of most voters of route, as those of DisqualifyGroup do.
+func IsMajorityRolledBack(route protocol.GroupConfig, marks []protocol.Watermark) bool {
+	rolledBackCount := 0
+	for _, mark := range marks {
+		if member, isMember := route.FindReplica(mark.Replica); isMember && !member.IsLearner && mark.Sequence == rolledBackSequence {
+			rolledBackCount++
+		}
+	}
+	return rolledBackCount > route.CountVoters()/2
+}

@@ -38,6 +38,7 @@ func (i *interruption) restoreToPendingTransfer(begin func()) {
 		i.CutPower(witness)
 		i.RestoreDataDirectory(witness, backupPaths[index])
 	}
+	harness.EraseMonitorRecords(i.t, i.Cluster, witnesses)
 	harness.StartEachPeer(i.Cluster, append(witnesses, i.parties[partyReceiver]))
 }
 

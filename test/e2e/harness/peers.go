@@ -3,12 +3,15 @@ package harness
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 
 	"custody/internal/operator/admin"
 	"custody/internal/peer/control"
 	"custody/internal/protocol"
+	"custody/internal/storage/datadir"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 
@@ -50,6 +53,25 @@ func FindSurveyedPeer(survey *admin.Survey, id protocol.PeerID) admin.Peer {
 func ListNonWitnesses(cluster *testcluster.Cluster) []*testcluster.Peer {
 	witnesses := cluster.GetWitnesses(0)
 	return slices.DeleteFunc(slices.Clone(cluster.GetPeers()), func(peer *testcluster.Peer) bool { return slices.Contains(witnesses, peer) })
+}
+
+// EraseMonitorRecords removes the witness log of each peer outside the only group, and restarts those that ran.
+// A test needs that to run restored witnesses, which their monitors would stop at once.
+func EraseMonitorRecords(t *testing.T, cluster *testcluster.Cluster, witnesses []*testcluster.Peer) {
+	t.Helper()
+	for _, peer := range cluster.GetPeers() {
+		if slices.Contains(witnesses, peer) {
+			continue
+		}
+		wasRunning := peer.IsRunning()
+		peer.Kill()
+		directory, err := datadir.Open(peer.DataDirectory)
+		testassert.RequireNoError(t, err)
+		testassert.RequireNoError(t, os.RemoveAll(directory.GetWitnessPath()))
+		if wasRunning {
+			cluster.StartPeer(peer)
+		}
+	}
 }
 
 // KillEachPeer sends SIGKILL to each of peers.

@@ -28,6 +28,7 @@ func TestStatusNamesTheWayOutOfALostStoreThatALateHolderReports(t *testing.T) {
 		cluster.CutPower(witness)
 		cluster.RestoreDataDirectory(witness, backupPaths[index])
 	}
+	harness.EraseMonitorRecords(t, cluster, restored)
 	harness.StartEachPeer(cluster, restored)
 	for _, witness := range restored {
 		harness.RunOnPeerDirectory(cluster, witness, "danger", "--wait").ExpectExitCode(0)
