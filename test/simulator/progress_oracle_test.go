@@ -98,6 +98,9 @@ func (o *progressOracle) checkHoldDurations(majorities [][][]*host) {
 			return !state.route.HasPeer(h.record.ID) && h.record.State == protocol.PeerActive && h.disk.quota == 0 && !h.failsStreams
 		})
 		for _, object := range state.objects {
+			if object.record.Label.Object.IsParity() { // P5 is a promise about documents.
+				continue
+			}
 			holder := o.hostsByID[object.record.GetHolder()]
 			for _, receiver := range receivers {
 				if receiver == holder || !o.canReachMajority(majorities[group], holder, receiver) {

@@ -36,8 +36,9 @@ func (s *Service) locateWithHints(state *ledger.Ledger, caller protocol.Caller, 
 	// A peer must not learn from one object where the other shards of its stripe are.
 	if location.IsStriped && (location.IsHolderAbsent || location.Damage != protocol.CodeOK) && protocol.Authorize(caller, &protocol.GetStripes{}) == nil {
 		location.StripeHints = state.GetStripes().ListLayouts(id)
-		for _, layout := range location.StripeHints {
-			markAbsentHolders(s.table.Peers, layout.Shards)
+		for layoutIndex := range location.StripeHints {
+			layout := &location.StripeHints[layoutIndex]
+			completeLayout(s.table.Peers, layout, func(shard protocol.ObjectID) bool { return shard == id })
 			for index := range layout.Shards {
 				layout.Shards[index].Key = protocol.MemberKey{}
 			}

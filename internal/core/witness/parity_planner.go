@@ -261,10 +261,14 @@ func (p *parityPlanner) listNewDocuments() (listed []repairplan.NewDocument) {
 		if counts[isBacklog] >= maxPlannedDocumentCount && !isAwaited || table.GetAvailability(source) != stripes.Available || p.deriver.isDeferred(jobKey{document: id}) {
 			continue
 		}
-		if isAwaited || isBacklog || version <= p.dueEnd {
+		switch document := p.describeDocument(source); {
+		case lacksColumnSupport(p.table.Peers, document.Holder):
+			// That holder serves no column, which would fail the whole stripe. Neither its upgrade nor its handoff changes the stripes.
+			p.isPlanPending = true
+		case isAwaited || isBacklog || version <= p.dueEnd:
 			counts[isBacklog]++
-			listed = append(listed, repairplan.NewDocument{Document: p.describeDocument(source), IsBacklog: isBacklog})
-		} else {
+			listed = append(listed, repairplan.NewDocument{Document: document, IsBacklog: isBacklog})
+		default:
 			isHeldBack = true
 		}
 	}

@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"slices"
+
 	"custody/internal/core/directory"
 	"custody/internal/core/ledger"
 	"custody/internal/protocol"
@@ -18,8 +20,8 @@ func (r *reader) getStripes(id protocol.ObjectID) protocol.Message {
 		return err
 	}
 	reply := &protocol.ObjectStripes{Record: record, Stripes: state.GetStripes().ListLayouts(id)}
-	for _, layout := range reply.Stripes {
-		markAbsentHolders(r.table.Peers, layout.Shards)
+	for index := range reply.Stripes {
+		completeLayout(r.table.Peers, &reply.Stripes[index], func(shard protocol.ObjectID) bool { return shard == id })
 	}
 	return reply
 }
@@ -27,19 +29,31 @@ func (r *reader) getStripes(id protocol.ObjectID) protocol.Message {
 func (r *reader) getDerivation(encoder protocol.PeerID, transfer protocol.TransferID) protocol.Message {
 	state := r.leader.GetLedger()
 	jobs, err := state.GetStripes().ListJobs(encoder, transfer)
-	for _, job := range jobs {
-		markAbsentHolders(r.table.Peers, job.Stripe.Shards)
+	for index, job := range jobs {
+		completeLayout(r.table.Peers, &jobs[index].Stripe, func(shard protocol.ObjectID) bool {
+			return slices.ContainsFunc(job.Outputs, func(output protocol.Label) bool { return output.Object == shard })
+		})
 	}
 	return selectReply(&protocol.Derivation{History: state.GetTimeline().GetTimelineID(protocol.Position(transfer)), Jobs: jobs}, err)
 }
 
-// markAbsentHolders adds what the directory knows before the ledger has marked those holders.
-func markAbsentHolders(peers *directory.Peers, shards []protocol.ShardLocation) {
-	for index := range shards {
-		if shard := &shards[index]; peers.IsAbsent(shard.Holder) || peers.IsRetired(shard.Holder) {
+// completeLayout adds what only the directory knows. It marks the absent holders, which the ledger may not have marked yet.
+// It omits the shards of a holder that serves no columns, unless the caller computes them and so needs their keys.
+func completeLayout(peers *directory.Peers, layout *protocol.StripeLayout, isOutput func(protocol.ObjectID) bool) {
+	layout.Shards = slices.DeleteFunc(layout.Shards, func(shard protocol.ShardLocation) bool {
+		return lacksColumnSupport(peers, shard.Holder) && !isOutput(shard.Label.Object)
+	})
+	for index := range layout.Shards {
+		if shard := &layout.Shards[index]; peers.IsAbsent(shard.Holder) || peers.IsRetired(shard.Holder) {
 			shard.IsUnavailable = true
 		}
 	}
+}
+
+// lacksColumnSupport reports whether the directory shows that holder would close the connection on a ColumnRequest.
+func lacksColumnSupport(peers *directory.Peers, holder protocol.PeerID) bool {
+	record, isKnown := peers.GetPeer(holder)
+	return isKnown && !record.IsExpired() && record.GetSupportedFormat() < protocol.GetRequiredFormat(&protocol.ColumnRequest{})
 }
 
 // confirmColumns checks the requester again, because the holder may not have learned of its revocation.
