@@ -138,10 +138,10 @@ func (w *ProtectionWaiter) Wait(ctx context.Context) (stranded map[ObjectID]Vers
 // pollGroups asks a group that has failed no more, so that its timeout does not delay the others again.
 func (w *ProtectionWaiter) pollGroups(ctx context.Context, stallTimeout time.Duration) (err error) {
 	groups, startedAt, progressAt := slices.Collect(maps.Keys(w.pending)), time.Now(), time.Now()
-	for {
+	for isFirst := true; ; isFirst = false {
 		previousCount, results := w.GetPendingCount(), make([]error, len(groups))
 		linkErr := concurrency.VisitItems(ctx, groups, maxPolledGroupCount, func(ctx context.Context, index int, group GroupID) error {
-			results[index] = w.pollGroup(ctx, group)
+			results[index] = w.pollGroup(ctx, group, isFirst)
 			return w.client.CheckLink(results[index])
 		})
 		if linkErr != nil {
@@ -171,48 +171,58 @@ func (w *ProtectionWaiter) pollGroups(ctx context.Context, stallTimeout time.Dur
 	}
 }
 
-// pollGroup asks about the oldest versions until it meets a pending one. Later ones are then unlikely to be protected.
-func (w *ProtectionWaiter) pollGroup(ctx context.Context, group GroupID) error {
-	for {
-		w.mutex.Lock()
-		versions := w.pending[group]
-		w.mutex.Unlock()
-		asked := versions[:min(len(versions), protocol.MaxCopyRefCount)]
-		if len(asked) == 0 {
-			return nil
+// pollGroup asks about the oldest versions until it meets a pending one, since later ones are then unlikely to be protected.
+// The first poll names every version. The leader stripes only those that it has been asked about, and a few at a time would not fill its stripes.
+func (w *ProtectionWaiter) pollGroup(ctx context.Context, group GroupID, isFirst bool) (err error) {
+	w.mutex.Lock()
+	unasked := w.pending[group]
+	w.mutex.Unlock()
+	pending := unasked[:0]
+	for len(unasked) > 0 && err == nil && (isFirst || len(pending) == 0) {
+		asked := unasked[:min(len(unasked), protocol.MaxCopyRefCount)]
+		var reply *protocol.Protection
+		reply, err = w.requestStates(ctx, group, asked)
+		if err != nil {
+			break
 		}
-		reply, err := callGroup[*protocol.Protection](ctx, w.client, group, &protocol.AwaitProtection{Versions: slices.Clone(asked)}, w.client.options.Timeout)
-		switch {
-		case GetCode(err) == CodeIneligible: // The group has not raised its format.
-			return newObstacleError(protocol.ObstacleFormat)
-		case err != nil:
-			return err
-		case len(reply.States) != len(asked):
-			return protocol.NewError(CodeInternal, "group %d has reported %d states, expected %d", group, len(reply.States), len(asked))
-		case w.recordStates(group, reply.States) > 0:
-			return newObstacleError(reply.Obstacle)
+		pending, unasked = w.appendPending(pending, asked, reply.States), unasked[len(asked):]
+		if len(pending) > 0 {
+			err = newObstacleError(reply.Obstacle)
 		}
 	}
-}
-
-// recordStates takes the states of the first versions of a group, and returns how many of those remain pending.
-func (w *ProtectionWaiter) recordStates(group GroupID, states []protocol.ProtectionState) (pendingCount int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	versions := w.pending[group]
-	for index := len(states) - 1; index >= 0; index-- {
-		switch version := versions[index]; states[index] {
+	w.pending[group] = append(pending, unasked...)
+	return err
+}
+
+func (w *ProtectionWaiter) requestStates(ctx context.Context, group GroupID, versions []protocol.CopyRef) (*protocol.Protection, error) {
+	reply, err := callGroup[*protocol.Protection](ctx, w.client, group, &protocol.AwaitProtection{Versions: slices.Clone(versions)}, w.client.options.Timeout)
+	switch {
+	case GetCode(err) == CodeIneligible: // The group has not raised its format.
+		return nil, newObstacleError(protocol.ObstacleFormat)
+	case err == nil && len(reply.States) != len(versions):
+		return nil, protocol.NewError(CodeInternal, "group %d has reported %d states, expected %d", group, len(reply.States), len(versions))
+	}
+	return reply, err
+}
+
+// appendPending appends those of versions that remain pending, and records the states of the others.
+func (w *ProtectionWaiter) appendPending(pending, versions []protocol.CopyRef, states []protocol.ProtectionState) []protocol.CopyRef {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for index, version := range versions {
+		switch states[index] {
 		case protocol.ProtectionComplete:
 		case protocol.ProtectionReplaced:
 			w.replacedCount.Add(1)
 		case protocol.ProtectionStranded:
 			w.stranded[version.Object] = version.Version
 		default:
-			pendingCount++
-			versions[len(states)-pendingCount] = version
+			pending = append(pending, version)
+			continue
 		}
+		w.pendingCount.Add(-1)
 	}
-	w.pending[group] = versions[len(states)-pendingCount:]
-	w.pendingCount.Add(int64(pendingCount - len(states)))
-	return pendingCount
+	return pending
 }

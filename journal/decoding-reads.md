@@ -58,9 +58,14 @@ and `import` would report "unchanged" to a researcher who then destroys the orig
 
 A store has one placement class. For 400,000 documents of 4 KiB in 64 groups, on 4 cores, that alone took 24.1 and 24.7 s, against 22.7 and 23.3 s before: a class's last batch is not full.
 I expected the classes to be the cost of parity in a load. They are not: with encoding on the same cores the load took 58 and 64 s, because it finishes one group after another, and each finished group began to encode.
+Once the leader held full stripes back too, it took 27 s.
 
 Sorting a group's files by class would give the largest batches, but on a slow uplink the eighth class would arrive long after the leader has made partial stripes of the first.
 So `import` sorts by size, and lets the classes take turns of 256 files or 4 MiB.
+An import of 150,000 files of 4 KiB into 16 groups was acknowledged after 11.4 and 11.7 s, against 9.4 and 9.5 s before, and protected after 29 s.
+
+The wait for protection first asked only about a sliding window of the 4,096 oldest pending versions. The leader stripes what it is asked about, so each step of the window
+made partial stripes: 1.53 parity objects for each document. Naming every version in the first poll gives 1.06 to 1.15.
 
 The group records no outcome for a delete that it postpones, so a delayed copy could apply after the client has reported a refusal. Reporting an unknown outcome would be true, but useless.
 Shortly before its deadline the client instead sends the same token with a precondition that never holds, which makes the group record a failure.
