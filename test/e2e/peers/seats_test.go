@@ -41,7 +41,7 @@ func TestThirdOfThePeersStopsWithoutLosingAMajority(t *testing.T) {
 	t.Parallel()
 	const voterCount = 5
 	cluster := testcluster.Start(t, testcluster.Options{
-		PeerCount: 60, GroupCount: *stopGroupCount, WitnessCount: voterCount, Epoch: 10 * time.Minute, ConfigurePeers: extendStopTimeouts,
+		PeerCount: 60, GroupCount: *stopGroupCount, WitnessCount: voterCount, Epoch: 10 * time.Minute, Parity: true, ConfigurePeers: extendStopTimeouts,
 	})
 	documents := harness.StoreGeneratedDocuments(cluster, 200)
 	stopped, staying := cluster.GetPeers()[:20], cluster.GetPeers()[20:]
