@@ -45,6 +45,14 @@ In the worst, 12 peers left within 3 epochs, and 25 of 32 stripes were due at on
 One backoff for all new stripes was wrong: a document whose parity fitted no peer lengthened it to an epoch, and small documents were then refused for lack of space.
 An oversized stripe now backs off alone.
 
+## Deletes beside a dead holder
+
+The ledger first let a write pass if it left two spare shards. On 14 real peers, one destroyed holder and a bulk delete two seconds later then lost other documents for good:
+that holder had four shards of a stripe, and nobody had noticed its death. The margin is now the shards on the two fullest holders.
+
+Among a dozen peers that is the whole margin, so no write could pass. A write therefore also passes once its own slot has a parity object, which the leader computes on the first refusal,
+and for all members on the second. That fill may use the space that parity leaves to documents. Before, the seventh delete from a stripe failed in an archive that was 88% full.
+
 ## Missing holders
 
 Pinging every holder would cost a handshake for each holder and group. Holders already ask their groups about their copies, so the leader takes any request as a heartbeat, and pings only the silent, late, listed and reported ones.

@@ -34,7 +34,7 @@ type Offer struct {
 	// IsWithdrawn ends the reservation of an accepted offer for ByteCount bytes. ObjectCount is then zero.
 	IsWithdrawn   bool
 	FairByteCount int64 // Unused.
-	// Kind is that of the offered objects. A derivation has KindDocument if it rebuilds one.
+	// Kind is that of the offered objects. A derivation has KindDocument if it rebuilds one, or if a write awaits it.
 	Kind ObjectKind
 	// IsRepair marks a derivation for stripes that exist, and IsUrgent one that cannot wait until the uplink has room, such as that of a recent store.
 	IsRepair, IsUrgent bool

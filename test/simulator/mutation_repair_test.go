@@ -19,7 +19,11 @@ var repairMutations = []mutation{
 	},
 	{
 		name: "delete waits for the budget", file: "core/repairplan/stripe.go", tests: "BulkDeleteIsNotDelayed",
-		original: "JobFill, s.BlocksWrite,", replacement: "JobFill, false,",
+		original: "JobFill, h.blocked != 0,", replacement: "JobFill, false,",
+	},
+	{
+		name: "write guard counts shards instead of holders", file: "core/ledger/stripes/protection.go", tests: "UnnoticedLossesOfHolders",
+		original: "return shards.surplusCount >= 0", replacement: "return true",
 	},
 	{
 		name: "stripe with a deleted member stays", file: "core/repairplan/packing.go", tests: "DeletedMemberIsReplaced",

@@ -95,6 +95,42 @@ func TestDocumentThatIsDeletedDuringItsRebuildStaysDeleted(t *testing.T) {
 	}
 }
 
+// Among few holders one has several shards of a stripe, so a margin of two shards would not cover it.
+func TestDeletesBesideUnnoticedLossesOfHoldersLoseNoOtherDocument(t *testing.T) {
+	t.Parallel()
+	for _, peerCount := range []int{12, 24} {
+		size := repairShape
+		size.peerCount, size.objectCount, size.epoch = peerCount, 64, time.Minute
+		runScript(t, size, func(c *cluster) {
+			c.loadFullStripes(smallObjectSize)
+			c.RunFor(2 * c.epoch)
+			for _, victim := range c.drawHolders(min(c.getCommittedParityStatus().ToleratedLossCount, 2)) {
+				victim.destroyHost()
+			}
+			c.deleteObjects(slices.DeleteFunc(slices.Clone(c.objects), func(id protocol.ObjectID) bool { return c.getHolder(id).isDestroyed })...)
+			c.assertAllDocumentsAreRead()
+		})
+	}
+}
+
+func TestDeletesSucceedInAnArchiveWithoutRoomForParity(t *testing.T) {
+	t.Parallel()
+	size := repairShape
+	size.peerCount, size.objectCount = 12, 512
+	runScript(t, size, func(c *cluster) {
+		c.loadFullStripes(smallObjectSize)
+		c.RunFor(2 * c.epoch)
+		c.setRotationPaused(true)
+		c.waitUntil(quiescenceTimeout, c.checkQuiescence)
+		for _, h := range c.hosts {
+			h.disk.quota = int64(len(h.disk.copies))*smallObjectSize*100/88 + 1
+		}
+		for _, id := range c.objects[:8] {
+			c.deleteObjects(id)
+		}
+	})
+}
+
 func TestRepairLeavesNoShardsOfAStripeTogether(t *testing.T) {
 	t.Parallel()
 	size := repairShape

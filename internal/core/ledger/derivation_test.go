@@ -336,6 +336,19 @@ func TestWriteThatEndangersOtherMembersWaitsForAFill(t *testing.T) {
 	f.expectCodes(f.deleteObject(slotNames[3]), protocol.CodeOK)
 }
 
+func TestWriteLeavesTheShardsOfTwoHoldersSpare(t *testing.T) {
+	f := newStripedFixture(t)
+	for slot := protocol.Slot(10); slot < protocol.SlotCount; slot++ { // Two holders then have 7 shards.
+		f.moveObject(getRowID(1, slot), getSlotHolder(8+slot%2))
+	}
+	f.moveObject(getRowID(1, 15), peerA)
+	f.expectCodes(f.deleteObject(slotNames[0]), protocol.CodeOK)
+	f.expectCodes(f.deleteObject(slotNames[1]), protocol.CodeOverloaded)
+	f.runDerivation(protocol.StripePlan{ID: 1, ParitySlots: 1 << 1})
+	f.expectCodes(f.deleteObject(slotNames[2]), protocol.CodeOverloaded) // The new row is the margin of the member in its own slot.
+	f.expectCodes(f.deleteObject(slotNames[1]), protocol.CodeOK)
+}
+
 func TestStoreOverwritesAsManyMembersAsTheSparesPermit(t *testing.T) {
 	f := newStripedFixture(t)
 	f.expectCodes(f.applyCommand(writer, f.newStore(peerA, slotNames[:7]...)), append([]protocol.Code{protocol.CodeOverloaded}, make([]protocol.Code, 6)...)...)
@@ -349,7 +362,7 @@ func TestWriteDoesNotWaitIfNoMemberCanGain(t *testing.T) {
 		f := newStripedFixture(t)
 		f.establishStripe(2)
 		for slot := protocol.Slot(8); slot < protocol.SlotCount; slot++ {
-			f.moveObject(getRowID(2, slot), peerA)
+			f.moveObject(getRowID(2, slot), getSlotHolder(slot)+protocol.SlotCount)
 		}
 		f.markMissing(8, 9, 10, 11, 12, 13)
 		f.expectCodes(f.deleteObject(slotNames[0]), protocol.CodeOK)

@@ -157,7 +157,7 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 	if code == protocol.CodeOK {
 		if l.stripes.ListBlockedWrites(command.Object) != nil { // No outcome is recorded, so the client can repeat the request.
 			return protocol.NewError(protocol.CodeOverloaded,
-				"the delete would leave other documents with fewer than %d spare shards, so it waits for the repair of their parity: if that lasts, see 'custody status'", stripes.MinSpareCount)
+				"the delete would leave other documents with too few spare shards for the loss of %d holders, so it waits for the repair of their parity: if that lasts, see 'custody status'", stripes.MinSpareCount)
 		}
 		var deleted *protocol.Label
 		nextVersion := protocol.Version(l.transfers.GetFirstUndecided())

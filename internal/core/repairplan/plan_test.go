@@ -74,7 +74,7 @@ func describePlan(plan Plan) string {
 }
 
 func TestPlanOfOneStripe(t *testing.T) {
-	blockWrite := func(s *Stripe) { s.BlocksWrite = true }
+	blockSlots := func(slots protocol.SlotSet) func(*Stripe) { return func(s *Stripe) { s.BlockedSlots = slots } }
 	for _, test := range []struct {
 		name, slots          string
 		option               func(*Stripe)
@@ -96,8 +96,10 @@ func TestPlanOfOneStripe(t *testing.T) {
 			isDegraded: true, expected: "fill 1 rows [0] members []"},
 		{name: "a new stripe does not wait", slots: "DDDDDDDDpPPPPPPP", option: func(s *Stripe) { s.IsEstablished = false },
 			isDegraded: true, expected: "fill 1 rows [8] members []"},
-		{name: "a refused delete", slots: "-DDDDDDDPPPPPPPP", option: blockWrite, isDegraded: true, expected: "fill 1 rows [0] members [] unbudgeted urgent"},
-		{name: "after its fill", slots: "PDDDDDDDPPPPPPPP", option: blockWrite},
+		{name: "a refused delete", slots: "-DDDDDDDPPPPPPPP", option: blockSlots(0b10), isDegraded: true, expected: "fill 1 rows [0 1] members [] unbudgeted urgent"},
+		{name: "its parity is no surplus", slots: "DSDDDDDDPPPPPPPP", option: blockSlots(0b10)},
+		{name: "a delete that has since applied", slots: "-DDDDDDDPPPPPPPP", option: blockSlots(0b1)},
+		{name: "a second refused delete", slots: "PDDDDDDDPPPPPPPP", option: blockSlots(0b11), isDegraded: true, expected: "fill 1 rows [1 2 3 4 5 6 7] members [] unbudgeted urgent"},
 		{name: "a returned member", slots: "SfDDDDDDPPPPPPPP", expected: "remove 1 row 0"},
 		{name: "removable", slots: "dddDDDDDPPPPPPPP", option: func(s *Stripe) { s.IsRemovable = true }, compacts: true, expected: "remove 1"},
 		{name: "deferred", slots: "dddSDDDDPPPPPPPP", option: func(s *Stripe) { s.IsDeferred = true }, isDegraded: true},
@@ -129,7 +131,7 @@ func TestOrderOfJobs(t *testing.T) {
 		parseStripe(3, "XDDDDDDDPPPPPPPP"),
 		parseStripe(4, "dddDDDDDPPPPPPPP"),
 		parseStripe(5, "ddddDDDDPPPPPPPP"),
-		parseStripe(6, "dDDDDDDDPPPPPPPP", func(s *Stripe) { s.BlocksWrite = true }),
+		parseStripe(6, "DDDDDDDDPPPPPPPP", func(s *Stripe) { s.BlockedSlots = 1 }),
 	}}
 	repairs := "fill 6 rows [0] members [] unbudgeted urgent; fill 5 rows [0 1 2 3] members []; fill 4 rows [0 1 2] members []; "
 	expected := repairs + "protect 1 members unbudgeted; rebuild 3 rows [] members [0]; restripe 7 members; sample 1 rows [8] members []"

@@ -48,16 +48,18 @@ type Member struct {
 
 // Stripe is the state of one stripe.
 type Stripe struct {
-	ID               protocol.StripeID
-	Length           int64 // Of each shard, in bytes.
-	ColumnCount      int
-	UsedSlots        protocol.SlotSet
-	Members          []Member
-	Rows             [protocol.SlotCount]ShardState
+	ID          protocol.StripeID
+	Length      int64 // Of each shard, in bytes.
+	ColumnCount int
+	UsedSlots   protocol.SlotSet
+	Members     []Member
+	Rows        [protocol.SlotCount]ShardState
+	// BlockedSlots has the members whose delete or overwrite the ledger has just refused. It admits them once their slots have parity.
+	BlockedSlots protocol.SlotSet
+
 	IsEstablished    bool
 	IsRemovable      bool // No member relies on it: each is in a newer, established stripe, or it was never established and cannot decode.
 	HasDeletedMember bool
-	BlocksWrite      bool // The ledger has just refused a delete or an overwrite for lack of spare shards.
 	IsWrong          bool // Intact shards have decoded to a wrong digest.
 	IsSampled        bool // It is due for a check of its parity.
 	IsDeferred       bool // A derivation for it is being prepared, is pending, or has just failed.
@@ -69,6 +71,8 @@ type health struct {
 	lost    protocol.SlotSet // Of missing, those whose shards will not return.
 	rebuilt protocol.SlotSet // They have a member that is due for a rebuild.
 	surplus protocol.SlotSet // They have a parity object beside an available member.
+	blocked protocol.SlotSet // They have an available member whose write awaits a fill, or probably will.
+	exposed protocol.SlotSet // Of blocked, those without an available parity object.
 }
 
 func (s *Stripe) getHealth() (h health) {
@@ -79,9 +83,16 @@ func (s *Stripe) getHealth() (h health) {
 			h.rebuilt.AddSlot(member.getSlot())
 		}
 	}
+	// A second write to one stripe suggests a bulk delete, for which one fill of all members' slots is cheaper than one for each.
+	isBulkWrite := s.BlockedSlots.CountSlots() > 1
 	for slot := range s.UsedSlots.IterateSlots() {
 		member, row := members[slot], s.Rows[slot]
 		switch {
+		case member == ShardAvailable && (isBulkWrite || s.BlockedSlots.HasSlot(slot)):
+			h.blocked.AddSlot(slot)
+			if row != ShardAvailable {
+				h.exposed.AddSlot(slot)
+			}
 		case member == ShardAvailable && row != ShardNone:
 			h.surplus.AddSlot(slot)
 		case member == ShardAvailable, row == ShardAvailable:
@@ -104,7 +115,7 @@ func (s *Stripe) countSpareShards(h health) int {
 
 // needsFill reports whether the missing slots may not wait for their holders. The slot of a rebuilt member is refilled by that rebuild.
 func (s *Stripe) needsFill(h health) bool {
-	return h.missing != 0 && (h.missing.CountSlots() >= LazyMissingCount || h.lost&^h.rebuilt != 0 || s.BlocksWrite || !s.IsEstablished)
+	return h.exposed != 0 || h.missing != 0 && (h.missing.CountSlots() >= LazyMissingCount || h.lost&^h.rebuilt != 0 || h.blocked != 0 || !s.IsEstablished)
 }
 
 func (s *Stripe) isPartlyReplaced() bool {
@@ -135,12 +146,12 @@ func (s *Stripe) IsDegraded() bool {
 func (s *Stripe) PlanRepair() (job Job, isNeeded bool) {
 	h := s.getHealth()
 	spareCount := s.countSpareShards(h)
-	job = Job{Stripe: s.ID, ParitySlots: h.missing &^ h.rebuilt, length: s.Length, columnCount: s.ColumnCount, spareCount: spareCount}
+	job = Job{Stripe: s.ID, ParitySlots: h.missing&^h.rebuilt | h.exposed, length: s.Length, columnCount: s.ColumnCount, spareCount: spareCount}
 	switch {
 	case spareCount < 0 || s.IsRemovable:
 		return Job{}, false
 	case s.needsFill(h):
-		job.Kind, job.IsUnbudgeted, job.IsUrgent = JobFill, s.BlocksWrite, s.BlocksWrite || spareCount <= criticalSpareCount
+		job.Kind, job.IsUnbudgeted, job.IsUrgent = JobFill, h.blocked != 0, h.blocked != 0 || spareCount <= criticalSpareCount
 	case h.rebuilt != 0:
 		job.Kind = JobRebuild
 	case s.IsSampled && !s.IsWrong && h.missing == 0 && h.surplus == 0:

@@ -212,7 +212,8 @@ func (d *deriver) planSearch(started *derivation) (search placement.Search) {
 		IsRepair: started.admission.IsRepair, IsUrgent: started.admission.IsUrgent || started.admission.IsUnbudgeted,
 	}
 	replacedHolders := map[protocol.PeerID]bool{}
-	if started.admission.RebuildsDocuments {
+	// A fill that a write awaits may use the space that parity leaves to documents, or nothing could be deleted from a full archive.
+	if started.admission.RebuildsDocuments || started.admission.IsRepair && started.admission.IsUnbudgeted {
 		search.Offer.Kind = protocol.KindDocument
 		for _, job := range started.Jobs {
 			for _, rebuilt := range job.Documents {

@@ -22,8 +22,6 @@ const (
 	// Every samplingEpochCount epochs one stripe in samplingDivisor is checked, which is each about once a month at a 10-minute epoch.
 	samplingEpochCount = 144
 	samplingDivisor    = 32
-	// blockedStripeLifetime is how long a refused write keeps its stripe urgent. It exceeds the pause between the retries of a client.
-	blockedStripeLifetime = 10 * time.Second
 	// A plan takes about 1 µs for each stripe or document that it reads. The next one follows after planPausePerItem for each,
 	// or after hurriedPlanPausePerItem and at least minPlanPause if a client waits. That keeps planning below 1% and 10% of a core.
 	planPausePerItem        = 100 * time.Microsecond
@@ -41,6 +39,12 @@ func (c leaderContext) getPacedEpoch() time.Duration {
 }
 
 func (c leaderContext) getStripes() *stripes.Table { return c.leader.GetLedger().GetStripes() }
+
+// blockedWrite has the members of one stripe whose delete or overwrite was refused, and the time of the last refusal.
+type blockedWrite struct {
+	slots     protocol.SlotSet
+	refusedAt reactor.Instant
+}
 
 // parityPlanner decides when to plan, gives package repairplan the state of the ledger, and passes the plan on.
 // It plans only after a change or while work is waiting, so an idle group costs a few comparisons at each tick.
@@ -70,7 +74,7 @@ type parityPlanner struct {
 	compactedRevision uint64
 	nextSampleAt      reactor.Instant
 
-	blocked map[protocol.StripeID]reactor.Instant // The time of the last refused write.
+	blocked map[protocol.StripeID]blockedWrite
 	wrong   map[protocol.StripeID]bool
 	sampled map[protocol.StripeID]protocol.Position // A parity object with a later version ends the sample.
 }
@@ -81,7 +85,7 @@ func newParityPlanner(shared leaderContext, deriver *deriver) *parityPlanner {
 		leaderContext: shared, deriver: deriver, isPlanPending: true, lastEnabledAt: now, backlogEnd: shared.leader.GetLedger().GetApplied(),
 		// Short terms must not postpone the periodic work for good, so the first compaction follows after one epoch.
 		compactedAt: now - (compactionEpochCount-1)*epoch,
-		blocked:     map[protocol.StripeID]reactor.Instant{}, wrong: map[protocol.StripeID]bool{}, sampled: map[protocol.StripeID]protocol.Position{},
+		blocked:     map[protocol.StripeID]blockedWrite{}, wrong: map[protocol.StripeID]bool{}, sampled: map[protocol.StripeID]protocol.Position{},
 		awaited: map[protocol.ObjectID]bool{},
 	}
 	p.timer = p.reactor.NewTimer(p.planWork)
@@ -125,7 +129,7 @@ func (p *parityPlanner) isPlanOutdated() bool {
 func (p *parityPlanner) startPeriodicWork() {
 	now, epoch := p.reactor.GetNow(), p.getPacedEpoch()
 	if now-p.compactedAt >= compactionEpochCount*epoch {
-		p.compactedAt = now
+		p.compactedAt, p.isPlanPending = now, p.isPlanPending || len(p.blocked) > 0
 		if p.compactedRevision != p.getStripes().GetRevision() && p.hasEnoughHolders() {
 			p.isCompacting, p.isPlanPending = true, true
 		}
@@ -150,8 +154,8 @@ func (p *parityPlanner) handleApplied() {
 	if storeEnd := p.leader.GetLedger().GetTransfers().GetLastStoreEnd(); storeEnd != p.lastStoreEnd {
 		p.lastStoreEnd, p.lastStoreAt = storeEnd, now
 	}
-	for id := range p.getStripes().TakeBlockedSlots() {
-		p.blocked[id] = now
+	for id, slots := range p.getStripes().TakeBlockedSlots() {
+		p.blocked[id] = blockedWrite{p.blocked[id].slots | slots, now}
 		p.hurryPlan()
 	}
 	p.deriver.handleApplied()
@@ -169,13 +173,14 @@ func (p *parityPlanner) planWork() {
 	now, table := p.reactor.GetNow(), p.getStripes()
 	p.timer.Stop()
 	p.deriver.forgetOldFailures()
-	maps.DeleteFunc(p.blocked, func(_ protocol.StripeID, refusedAt reactor.Instant) bool {
-		return now-refusedAt >= blockedStripeLifetime
+	// The fill of a large stripe outlasts the timeout of a write, so its parity stays until the user has had time to repeat that write.
+	maps.DeleteFunc(p.blocked, func(_ protocol.StripeID, write blockedWrite) bool {
+		return now-write.refusedAt >= max(compactionEpochCount*p.getPacedEpoch(), protocol.GracePeriod)
 	})
 	maps.DeleteFunc(p.wrong, func(id protocol.StripeID, _ bool) bool { return table.FindStripe(id) == nil })
 	group := repairplan.Group{MayCreateStripes: p.hasEnoughHolders(), CompactsStripes: p.isCompacting, Stripes: p.listStripes(p.isCompacting)}
 	p.plannedRevision, p.plannedAt, p.plannedCount = table.GetRevision(), now, table.GetStripeCount()+table.GetUnstripedCount()
-	p.isPlanPending, p.mayCreateStripes = len(p.blocked) > 0, group.MayCreateStripes
+	p.isPlanPending, p.mayCreateStripes = false, group.MayCreateStripes
 	if group.MayCreateStripes {
 		group.Documents = p.listNewDocuments()
 	}
@@ -192,7 +197,7 @@ func (p *parityPlanner) listStripes(includesComplete bool) (listed []repairplan.
 	for stripe := range p.getStripes().IterateStripes(0) {
 		_, isSampled := p.sampled[stripe.ID]
 		isComplete := stripe.GetMissingSlots() == 0 && stripe.AvailableMembers == stripe.Members && stripe.Members&stripe.Rows == 0
-		if stripe.IsEncoded && (includesComplete || !isComplete || isSampled || p.wrong[stripe.ID] || p.getStripes().IsRemovable(stripe)) {
+		if stripe.IsEncoded && (includesComplete || !isComplete || isSampled || p.blocked[stripe.ID].slots != 0 || p.wrong[stripe.ID] || p.getStripes().IsRemovable(stripe)) {
 			listed = append(listed, p.describeStripe(stripe))
 		}
 	}
@@ -228,7 +233,7 @@ func (p *parityPlanner) describeStripe(stripe *stripes.Stripe) repairplan.Stripe
 		}
 		described.Members = append(described.Members, member)
 	}
-	_, described.BlocksWrite = p.blocked[stripe.ID]
+	described.BlockedSlots = p.blocked[stripe.ID].slots
 	_, described.IsSampled = p.sampled[stripe.ID]
 	// A stripe that was never established is begun anew if it cannot decode, unless it may yet be the only way to an unavailable member.
 	isAbandoned := !stripe.IsDecodable() && (stripe.AvailableMembers == stripe.Members || stripe.IsLost())

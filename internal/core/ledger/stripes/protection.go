@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// MinSpareCount is what a write must leave of a stripe, because two of its holders may have died unnoticed.
+	// MinSpareCount is the number of a stripe's holders that may have died unnoticed. A write must leave at least as many spare shards.
 	MinSpareCount = 2
 	// soundSpareCount is the lowest SpareCount of a stripe that lazy repair leaves alone.
 	soundSpareCount = protocol.SpareShardCount - 2
@@ -133,18 +133,33 @@ func (t *Table) blockWrite(document *records.Object, written map[*Stripe]protoco
 	return isBlocked
 }
 
-// isEndangered reports whether the member in slot is a spare, and the end of all members in written would leave too few spares to one that relies on the stripe.
+// isEndangered reports whether the member in slot is a spare, and the end of all members in written would leave too little margin to one that relies on the stripe.
 func (t *Table) isEndangered(s *Stripe, slot protocol.Slot, written protocol.SlotSet) bool {
 	staying := t.getStayingMembers(s)
-	if !s.IsEstablished || s.IsLost() || !staying.HasSlot(slot) || s.countSpares(staying&^written) >= MinSpareCount {
+	if !s.IsEstablished || s.IsLost() || !staying.HasSlot(slot) {
+		return false
+	}
+	// A member whose slot also has a parity object takes no margin along. Only that lets a write pass where few holders share a stripe.
+	if s.countSpares(staying&^written) >= MinSpareCount && (s.AvailableRows.HasSlot(slot) || s.survivesHolderLosses(t, staying&^written)) {
 		return false
 	}
 	for remaining := range (s.Members &^ written).IterateSlots() {
-		if !t.hasSuccessor(s, t.GetMember(s, remaining), MinSpareCount) {
+		if !t.hasSuccessor(s, t.GetMember(s, remaining), soundSpareCount) {
 			return true
 		}
 	}
 	return false
+}
+
+// survivesHolderLosses reports whether the stripe decodes without any MinSpareCount holders, if only staying remain of its members.
+// It omits a member beside a parity object, because that member's own write may pass at any time.
+func (s *Stripe) survivesHolderLosses(t *Table, staying protocol.SlotSet) bool {
+	var shards spread
+	shards.measureShards(t, s, staying&^s.AvailableRows, s.AvailableRows)
+	for _, share := range shards.shares[:MinSpareCount] {
+		shards.surplusCount -= share.shardCount
+	}
+	return shards.surplusCount >= 0
 }
 
 // TakeBlockedSlots returns the members, by stripe, whose writes ListBlockedWrites has blocked on this replica since the last call.

@@ -137,9 +137,13 @@ func (t *Table) selectShards(s *Stripe, excluded Exclusion) (members, rows proto
 	return members, rows
 }
 
-// measureStripe replaces the contents. It looks up all holders before it compares any, so that the cache misses of those lookups overlap.
 func (s *spread) measureStripe(t *Table, stripe *Stripe, excluded Exclusion) {
 	members, rows := t.selectShards(stripe, excluded)
+	s.measureShards(t, stripe, members, rows)
+}
+
+// measureShards replaces the contents. It looks up all holders before it compares any, so that the cache misses of those lookups overlap.
+func (s *spread) measureShards(t *Table, stripe *Stripe, members, rows protocol.SlotSet) {
 	holders := make([]protocol.PeerID, 0, len(s.shares))
 	for slot := range members.IterateSlots() {
 		holders = append(holders, t.records.GetHolder(t.GetMember(stripe, slot)))
