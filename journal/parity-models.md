@@ -37,7 +37,8 @@ probably because it ignores which classes share holders.
 
 | Peers | Annual loss: 0.1% permanent | 1% | All | A sixth destroyed: full stripes | One slot missing | Two |
 |---|---|---|---|---|---|---|
-| 12 | 8.2e-05 | 1.3e-03 | 88% | 0.154% | 0.338% | 0.729% |
+| 12, with classes of 5 | 8.2e-05 | 1.3e-03 | 88% | 0.154% | 0.338% | 0.729% |
+| 12, with [classes of 3](placement-classes.md) | 2.6e-06 | 1.5e-04 | 70% | 0.087% | 0.223% | 0.544% |
 | 20 | 6.9e-09 | 1.0e-06 | 6.0% | 0.018% | 0.066% | 0.226% |
 | 30 | 1.3e-11 | 7.6e-09 | 0.38% | 0.007% | 0.033% | 0.133% |
 | 50 | 5.0e-15 | 7.0e-12 | 1.2e-04 | 0.005% | 0.024% | 0.109% |

@@ -63,3 +63,9 @@ Reporting it as damaged would have needed no command, but could drop the last sh
 
 A leader notices a dead holder only after minutes, and its count for one holder assumes that the others work. Several fresh failures would thus each look harmless.
 `status`, `audit` and `revoke --dry-run` therefore name the holders to exclude. For `status` that means asking the peers before the groups, instead of both at once.
+
+## The smallest archives
+
+With half of the holders in each class, a peer of 4 or 6 is in exactly 8 classes, so one handoff outside a class gives it a ninth shard. An independent test with 4 holders killed one, and lost 19 of 1,200 documents that `import` had called protected.
+A class is now only so wide that no peer is in more than 7. In the simulator, 6 to 8 holders then always tolerated one loss. Five did not: the only other peer of a class is often above the cap, and 40% of the objects were outside their class.
+Four and five holders therefore still get parity, which saves most documents, but no client is told that a document is protected.

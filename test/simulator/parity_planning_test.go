@@ -93,10 +93,12 @@ func TestGroupNamesWhatKeepsItFromProtecting(t *testing.T) {
 		quota             int64
 		expected          protocol.ParityObstacle
 		expectsProtection bool
+		expectsStripes    bool
 	}{
 		"off":           {peerCount: 12, isOff: true, expected: protocol.ObstacleOff},
 		"three holders": {peerCount: 8, expected: protocol.ObstacleTooFewPeers},
-		"four holders":  {peerCount: 9, expectsProtection: true},
+		"five holders":  {peerCount: 10, expected: protocol.ObstacleTooFewPeers, expectsStripes: true},
+		"six holders":   {peerCount: 11, expectsProtection: true, expectsStripes: true},
 		"no space":      {peerCount: 12, quota: 4 * smallObjectSize, expected: protocol.ObstacleNoSpace},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -110,13 +112,16 @@ func TestGroupNamesWhatKeepsItFromProtecting(t *testing.T) {
 				c.RunFor(2 * c.epoch)
 				reply, status := c.awaitProtection(c.objects[0]), c.queryParityStatus()
 				c.assertTrue(reply.Obstacle == test.expected && status.Obstacle == test.expected && (reply.States[0] == protocol.ProtectionComplete) == test.expectsProtection &&
-					(status.StripeCount > 0) == test.expectsProtection, "reply %+v and status %+v, expected %+v", reply, status, test)
+					(status.StripeCount > 0) == test.expectsStripes, "reply %+v and status %+v, expected %+v", reply, status, test)
 				for _, h := range c.hosts {
 					h.disk.quota = 0
 				}
-				c.joinPeer()
+				for range max(11-test.peerCount, 1) {
+					c.joinPeer()
+				}
 				c.orderParity(true)
-				c.waitForFullProtection(4)
+				c.RunFor(c.epoch) // A stripe that exists already does not show that the leader knows the joiner.
+				c.waitForFullProtection(3)
 				c.assertTrue(c.queryParityStatus().Obstacle == protocol.ObstacleNone, "the obstacle has outlasted its cause")
 			})
 		})

@@ -87,7 +87,7 @@ func (c *cluster) loadProtectedObjects(size int64) {
 func (c *cluster) listClassPeers(id protocol.ObjectID) (peers []protocol.PeerID) {
 	ring := slices.DeleteFunc(slices.Sorted(maps.Keys(c.hostsByID)), c.oracle.groups[c.getGroup(id)].route.HasPeer)
 	start, end := int(id.GetSlot())*len(ring)/16, int(id.GetSlot()+1)*len(ring)/16
-	for index := start; index < max(end, start+min(len(ring)/2, 5)); index++ {
+	for index := start; index < max(end, start+min(len(ring)*7/16, 5)); index++ {
 		peers = append(peers, ring[index%len(ring)])
 	}
 	return peers
@@ -118,6 +118,20 @@ func (c *cluster) sampleSpread(figures *spreadFigures) {
 			isSeen[layout.ID], figures.stripeCount, figures.holderCount = true, figures.stripeCount+1, figures.holderCount+len(shardCounts)
 			figures.maxSharedCount = max(figures.maxSharedCount, slices.Max(slices.Collect(maps.Values(shardCounts))))
 		}
+	}
+}
+
+func TestSmallestArchiveThatPromisesProtectionSurvivesAnyOneHolder(t *testing.T) {
+	t.Parallel()
+	for _, holderCount := range []int{6, 8} {
+		runOneSeed(t, shape{Parity: true, peerCount: 5 + holderCount, witnessCount: 5, groupCount: 1, objectCount: 256, clientCount: 1, epoch: 10 * time.Second}, func(c *cluster) {
+			c.loadProtectedObjects(smallObjectSize)
+			for range 7 {
+				c.RunFor(2 * c.epoch)
+				actual := c.queryParityStatus().ToleratedLossCount
+				c.assertTrue(actual >= 1, "%d holders tolerate %d losses, expected 1", holderCount, actual)
+			}
+		})
 	}
 }
 

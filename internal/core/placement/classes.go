@@ -13,9 +13,11 @@ import (
 const (
 	// usualMinClassSize leaves a sender three choices beside itself and the previous holder.
 	usualMinClassSize = 5
-	// A class has at most half of a small ring, so that no peer is in more classes than a stripe has spare shards.
-	// It keeps minClassSize peers nevertheless, or an object would alternate between two.
-	minClassSize = 3
+	// A class is narrower in a small ring, so that no peer is in more than maxSharedClassCount classes.
+	// A stripe then survives the loss of any one peer, even if that has one further shard from outside its classes.
+	maxSharedClassCount = protocol.SpareShardCount - 1
+	// minClassSize is the least that lets an object move.
+	minClassSize = 2
 )
 
 // ringRange is the peer IDs from first to last. It wraps around if last is lower.
@@ -48,7 +50,7 @@ func (r holderRing) getHolder(index int) protocol.PeerID {
 func (r holderRing) getClassRange(class protocol.Slot) ringRange {
 	holderCount := r.countHolders()
 	start, end := int(class)*holderCount/protocol.SlotCount, int(class+1)*holderCount/protocol.SlotCount
-	end = max(end, start+min(usualMinClassSize, max(holderCount/2, minClassSize), holderCount))
+	end = max(end, start+min(usualMinClassSize, max(holderCount*maxSharedClassCount/protocol.SlotCount, minClassSize), holderCount))
 	return ringRange{r.getHolder(start), r.getHolder(end - 1)}
 }
 

@@ -8,18 +8,24 @@ import (
 	"custody/internal/protocol"
 )
 
-// minHolderCount eligible peers outside a group are needed for a new stripe. A stripe survives 8 of its 16 shards, and so few holders
-// get them at random: the loss of one destroys 50% of its documents among two holders, 9% among three, and 2% among four.
-const minHolderCount = 4
+const (
+	// minHolderCount eligible peers outside a group are needed for a new stripe. A stripe survives 8 of its 16 shards, and so few holders
+	// get them at random: the loss of one destroys 50% of its documents among two holders, 9% among three, and 2% among four.
+	minHolderCount = 4
+	// Only from minPromisingHolderCount holders on do the classes keep every peer at 8 shards or fewer. Below that, no client is told that a document is protected.
+	minPromisingHolderCount = 6
+)
 
-func (c leaderContext) hasEnoughHolders() bool {
+func (c leaderContext) hasEnoughHolders() bool { return c.countHolders() >= minHolderCount }
+
+func (c leaderContext) countHolders() int {
 	holderCount := c.table.Peers.GetEligibleCount()
 	for _, member := range c.leader.GetGroupConfig().Members {
 		if c.table.Peers.IsEligible(member.Peer) {
 			holderCount--
 		}
 	}
-	return holderCount >= minHolderCount
+	return holderCount
 }
 
 // getObstacle takes the unstriped documents that the caller asks about.
@@ -29,7 +35,7 @@ func (p *parityPlanner) getObstacle(unstriped iter.Seq[*records.Object]) protoco
 		return protocol.ObstacleOff
 	case p.leader.GetLedger().GetFormat() < protocol.FormatVersioned:
 		return protocol.ObstacleFormat
-	case !p.hasEnoughHolders():
+	case p.countHolders() < minPromisingHolderCount:
 		return protocol.ObstacleTooFewPeers
 	case p.lacksSpace(unstriped):
 		return protocol.ObstacleNoSpace
@@ -73,6 +79,9 @@ func (p *parityPlanner) awaitProtection(query *protocol.AwaitProtection) protoco
 		reply.States[index] = p.getStripes().GetProtection(ref)
 		if document := p.leader.GetLedger().GetRecords().FindObject(ref.Object); reply.States[index] == protocol.ProtectionPending && document.Stripe == 0 {
 			unstriped = append(unstriped, document)
+		}
+		if reply.States[index] == protocol.ProtectionComplete && p.countHolders() < minPromisingHolderCount {
+			reply.States[index] = protocol.ProtectionPending
 		}
 	}
 	reply.Obstacle = p.getObstacle(slices.Values(unstriped))

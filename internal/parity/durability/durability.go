@@ -59,7 +59,7 @@ func (d slotDistribution) addSlot(probability float64) (next slotDistribution) {
 // getClassRange returns the ring indexes that a class prefers. They wrap around at HolderCount.
 func (m Model) getClassRange(class int) (start, width int) {
 	start = class * m.HolderCount / slotCount
-	return start, min(m.HolderCount, max(min(m.MinClassWidth, max(m.HolderCount/2, 3)), (class+1)*m.HolderCount/slotCount-start))
+	return start, min(m.HolderCount, max(min(m.MinClassWidth, max(m.HolderCount*7/slotCount, 2)), (class+1)*m.HolderCount/slotCount-start))
 }
 
 // getSlotProbability returns the probability that the object of a class is on one of holders.
