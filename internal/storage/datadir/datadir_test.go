@@ -17,6 +17,7 @@ import (
 	"custody/internal/base/fsutil"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
+	"custody/internal/storage/logstore"
 	"custody/test/testassert"
 )
 
@@ -40,6 +41,21 @@ func createLocked(t *testing.T) (*Locked, *identity.Authority) {
 	testassert.RequireNoError(t, err)
 	t.Cleanup(func() { locked.Close() })
 	return locked, authority
+}
+
+func TestRecordsOfAMonitorAreNoWitnessLog(t *testing.T) {
+	locked, _ := createLocked(t)
+	log, _, err := logstore.Open(locked.GetWitnessPath())
+	testassert.RequireNoError(t, err)
+	defer log.Close()
+	testassert.RequireNoError(t, log.Rewrite([][]byte{protocol.Encode(&protocol.WitnessRecord{MonitorRecords: []protocol.MonitorRecord{{Group: 1}}})}))
+	if testassert.RequireValue(locked.HasWitnessLog()) {
+		t.Error("a monitor's record counts as a custody log")
+	}
+	testassert.RequireNoError(t, log.Append(protocol.Encode(&protocol.WitnessRecord{Writes: []protocol.ReplicaWrite{{Group: 1}}})))
+	if !testassert.RequireValue(locked.HasWitnessLog()) {
+		t.Error("a replica's write does not count as a custody log")
+	}
 }
 
 func TestMovedDirectoryKeepsItsContents(t *testing.T) {

@@ -88,6 +88,12 @@ func (l *Log) recoverRecords() ([][]byte, error) {
 	return decoded.records, nil
 }
 
+// ReadRecords returns the records of the log in directory without changing it. isComplete is false if the file has further bytes, damaged or torn.
+func ReadRecords(directory string) (records [][]byte, isComplete bool, err error) {
+	decoded, err := readFile(filepath.Join(directory, FileName))
+	return decoded.records, !decoded.isDamaged() && decoded.tornSize == 0, err
+}
+
 func readFile(path string) (decodedFile, error) {
 	file, err := fsutil.OpenDeviceReader(path)
 	if err != nil {
