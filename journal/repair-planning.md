@@ -53,6 +53,8 @@ that holder had four shards of a stripe, and nobody had noticed its death. The m
 Among a dozen peers that is the whole margin, so no write could pass. A write therefore also passes once its own slot has a parity object, which the leader computes on the first refusal,
 and for all members on the second. That fill may use the space that parity leaves to documents. Before, the seventh delete from a stripe failed in an archive that was 88% full.
 
+The release of parity in a full archive had the same flaw. A margin cannot fix that, because parity must be able to yield all its space. The leader instead pings the holders of the remaining shards first.
+
 ## Missing holders
 
 Pinging every holder would cost a handshake for each holder and group. Holders already ask their groups about their copies, so the leader takes any request as a heartbeat, and pings only the silent, late, listed and reported ones.

@@ -26,6 +26,10 @@ var repairMutations = []mutation{
 		original: "return shards.surplusCount >= 0", replacement: "return true",
 	},
 	{
+		name: "parity is released beside a silent holder", file: "core/witness/parity_release.go", tests: "ReleasedParityBeside",
+		original: "case len(failed) > 0:", replacement: "case false:",
+	},
+	{
 		name: "stripe with a deleted member stays", file: "core/repairplan/packing.go", tests: "DeletedMemberIsReplaced",
 		original: "compacts && stripe.HasDeletedMember", replacement: "false",
 	},

@@ -113,6 +113,19 @@ func TestDeletesBesideUnnoticedLossesOfHoldersLoseNoOtherDocument(t *testing.T) 
 	}
 }
 
+func TestReleasedParityBesideAnUnnoticedLossOfAHolderLosesNoDocument(t *testing.T) {
+	t.Parallel()
+	runScript(t, spaceShape, func(c *cluster) {
+		c.loadPausedArchive()
+		c.assertTrue(c.getCommittedParityStatus().ToleratedLossCount > 0, "the archive tolerates no loss, so the test shows nothing")
+		c.getHolder(c.objects[0]).destroyHost()
+		c.limitStorage(1)
+		c.setRotationPaused(false)
+		c.RunFor(2 * c.epoch)
+		c.assertTrue(c.countLostDocuments() == 0, "%d documents are lost", c.countLostDocuments())
+	})
+}
+
 func TestDeletesSucceedInAnArchiveWithoutRoomForParity(t *testing.T) {
 	t.Parallel()
 	size := repairShape

@@ -169,6 +169,9 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 	case *protocol.ReportDamage:
 		l.checker.reportDamage(caller, request, reply)
 		return
+	case *protocol.ReleaseParity:
+		l.detector.releaseParity(caller, request, reply)
+		return
 	case *protocol.PrepareStore:
 		l.placer.prepareStore(caller, request, timeout, reply)
 		return

@@ -1,0 +1,62 @@
+package witness
+
+import (
+	"maps"
+	"slices"
+
+	"custody/internal/core/ledger/stripes"
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+// releaseParity proposes command once each holder on which the affected stripes then rely has answered a ping.
+//
+// Parity yields its space to documents, so the ledger lets a stripe lose all of it while every member is available. A holder that has died
+// unnoticed still counts as available, and its documents would be lost. A failed ping has that holder marked, and the caller repeats its request.
+func (a *absenceDetector) releaseParity(caller protocol.Caller, command *protocol.ReleaseParity, reply replyFunc) {
+	holders := a.listRemainingHolders(caller.ID, command.Copies)
+	var failed []protocol.PeerID
+	pendingCount := len(holders) + 1
+	finishStep := func() {
+		pendingCount--
+		switch {
+		case pendingCount > 0:
+		case len(failed) > 0:
+			a.reportHolders(protocol.Caller{}, failed)
+			reply(protocol.NewError(protocol.CodeOverloaded, "holder %s does not answer, and its documents may need the parity", failed[0]))
+		default:
+			a.leader.ProposeCommand(caller, command, maxProposalCount, reply)
+		}
+	}
+	for _, holder := range holders {
+		a.pings.EnqueueCall(reactor.PriorityHigh, func(done func()) {
+			reactor.Call(a.reactor, holder, &protocol.Ping{}, a.reactor.ScalePeerTimeout(holder, holderPingTimeout), func(_ protocol.Message, err error) {
+				if protocol.GetCode(err) == protocol.CodeUnreachable {
+					failed = append(failed, holder)
+				}
+				done()
+				finishStep()
+			})
+		})
+	}
+	finishStep()
+}
+
+// listRemainingHolders returns the other holders of available shards in the stripes of rows. Holders of parity matter only beside an unavailable member.
+func (a *absenceDetector) listRemainingHolders(releasing protocol.PeerID, rows []protocol.CopyRef) []protocol.PeerID {
+	table, stored, holders := a.getStripes(), a.leader.GetLedger().GetRecords(), map[protocol.PeerID]bool{}
+	for _, ref := range rows {
+		row := stored.FindObject(ref.Object)
+		if row == nil || !ref.Object.IsParity() || stored.GetHolder(row) != releasing || row.Damage != protocol.CodeOK {
+			continue
+		}
+		stripe := table.FindStripe(ref.Object.GetStripe())
+		for shard := range table.IterateShards(stripe) {
+			if table.GetAvailability(shard) == stripes.Available && (!shard.Label.Object.IsParity() || stripe.AvailableMembers != stripe.Members) {
+				holders[stored.GetHolder(shard)] = true
+			}
+		}
+	}
+	delete(holders, releasing)
+	return slices.Sorted(maps.Keys(holders))
+}
