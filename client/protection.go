@@ -43,7 +43,7 @@ func newObstacleError(obstacle protocol.ParityObstacle) error {
 	case protocol.ObstacleFormat:
 		cause = errors.New("its upgrade is not complete: the administrator must run 'custody upgrade finalize'")
 	case protocol.ObstacleTooFewPeers:
-		cause = errors.New("it has too few peers")
+		cause = errors.New("it has too few peers that take parity")
 	default:
 		cause = errors.New("its peers have no room")
 	}

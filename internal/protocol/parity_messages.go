@@ -185,7 +185,7 @@ type ProtectionState uint8
 
 // The states.
 const (
-	ProtectionPending  ProtectionState = iota // It is in no stripe whose parity has been complete and dispersed.
+	ProtectionPending  ProtectionState = iota // It is in no established stripe that decodes without any one of its holders.
 	ProtectionComplete                        // It is in such a stripe.
 	ProtectionReplaced                        // It was deleted or overwritten.
 	ProtectionStranded                        // It is pending, and its copy is damaged, or its holder is revoked or missing.
@@ -199,7 +199,7 @@ const (
 	ObstacleNone        ParityObstacle = iota
 	ObstacleOff                        // The setting is off.
 	ObstacleFormat                     // The group awaits 'custody upgrade finalize'.
-	ObstacleTooFewPeers                // The eligible holders cannot survive the loss of one of them.
+	ObstacleTooFewPeers                // So few peers take parity that one of them can have too much of a stripe.
 	ObstacleNoSpace                    // The encoders refuse new parity for lack of storage.
 )
 
@@ -214,7 +214,7 @@ type ParityStatus struct {
 	StripeCount int64
 	ObjectCount int64 // Of parity objects, which no other count of a GroupStatus includes.
 	ByteCount   int64
-	// UnprotectedCount is the number of documents that have ProtectionPending or ProtectionStranded.
+	// UnprotectedCount is the number of documents that are in no established stripe.
 	UnprotectedCount int64
 	// DegradedStripeCount is the number of stripes that are due for repair.
 	DegradedStripeCount int64

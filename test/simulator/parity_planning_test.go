@@ -85,6 +85,29 @@ func TestAwaitedDocumentIsProtectedAtOnce(t *testing.T) {
 	})
 }
 
+// Only two of the many eligible holders have room, so the one that is not the encoder gets all parity.
+func TestDocumentIsNotCalledProtectedIfOneHolderCanTakeItsStripe(t *testing.T) {
+	t.Parallel()
+	runScript(t, repairShape, func(c *cluster) {
+		holders := c.drawHolders(c.peerCount - c.witnessCount)
+		for _, h := range holders[2:] {
+			h.disk.quota = 1
+		}
+		c.setRotationPaused(true)
+		c.storeObjectAt(0)
+		c.RunFor(6 * c.epoch)
+		reply := c.awaitProtection(c.objects[0])
+		stripes, counts := c.listStripes(), map[*host]int{}
+		c.assertTrue(len(stripes) == 1 && stripes[0].IsEstablished, "the stripes are %+v, expected one that is established", stripes)
+		for _, h := range c.listShardHolders(stripes[0]) {
+			counts[h]++
+		}
+		fullestCount := max(counts[holders[0]], counts[holders[1]])
+		c.assertTrue(fullestCount > protocol.SpareShardCount, "the fullest holder has %d shards, so the test shows nothing", fullestCount)
+		c.assertTrue(reply.States[0] == protocol.ProtectionPending && reply.Obstacle == protocol.ObstacleTooFewPeers, "the reply is %+v, expected too few peers", reply)
+	})
+}
+
 func TestGroupNamesWhatKeepsItFromProtecting(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {

@@ -72,19 +72,26 @@ func (p *parityPlanner) awaitProtection(query *protocol.AwaitProtection) protoco
 	}
 	reply := &protocol.Protection{States: make([]protocol.ProtectionState, len(query.Versions))}
 	var unstriped []*records.Object
+	isConcentrated := false
 	for index, ref := range query.Versions {
 		if _, err := p.leader.GetLedger().GetRecord(ref.Object); err != nil && err.Code != protocol.CodeNotFound {
 			return err
 		}
 		reply.States[index] = p.getStripes().GetProtection(ref)
-		if document := p.leader.GetLedger().GetRecords().FindObject(ref.Object); reply.States[index] == protocol.ProtectionPending && document.Stripe == 0 {
-			unstriped = append(unstriped, document)
+		if document := p.leader.GetLedger().GetRecords().FindObject(ref.Object); reply.States[index] == protocol.ProtectionPending {
+			isConcentrated = isConcentrated || p.getStripes().IsConcentrated(document)
+			if document.Stripe == 0 {
+				unstriped = append(unstriped, document)
+			}
 		}
 		if reply.States[index] == protocol.ProtectionComplete && p.countHolders() < minPromisingHolderCount {
 			reply.States[index] = protocol.ProtectionPending
 		}
 	}
 	reply.Obstacle = p.getObstacle(slices.Values(unstriped))
+	if reply.Obstacle == protocol.ObstacleNone && isConcentrated {
+		reply.Obstacle = protocol.ObstacleTooFewPeers
+	}
 	for _, document := range unstriped {
 		if id := document.Label.Object; !p.awaited[id] && p.runsParity() && p.hasEnoughHolders() {
 			p.awaited[id] = true

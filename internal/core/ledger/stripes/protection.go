@@ -179,6 +179,30 @@ func (t *Table) IsProtected(document *records.Object) bool {
 	return false
 }
 
+// SurvivesAnyHolder reports whether an established stripe of a document decodes without any one of its recorded holders.
+// Classes are only a preference, and a full archive releases parity, so IsProtected does not imply this.
+func (t *Table) SurvivesAnyHolder(document *records.Object) bool {
+	for s := range t.IterateStripesOf(document) {
+		if s.IsEstablished && !s.IsLost() {
+			var shards spread
+			if shards.measureShards(t, s, s.Members, s.Rows); shards.surplusCount >= shards.shares[0].shardCount {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// IsConcentrated reports whether the parity of a protected document has been dispersed as far as it will be, and one holder can still take too much of it.
+func (t *Table) IsConcentrated(document *records.Object) bool {
+	for s := range t.IterateStripesOf(document) {
+		if !s.IsEstablished || s.EncoderRows != 0 {
+			return false
+		}
+	}
+	return t.IsProtected(document) && !t.SurvivesAnyHolder(document)
+}
+
 // IsDecodable reports whether a stripe of a document has enough available shards beside that document.
 func (t *Table) IsDecodable(document *records.Object) bool {
 	return t.isDecodableWithout(document, nil)
@@ -196,7 +220,7 @@ func (t *Table) isDecodableWithout(document *records.Object, excluded Exclusion)
 // DescribeProtection sets IsProtected and IsDecodable in the record of source. No client may decode a record that it may not read.
 func (t *Table) DescribeProtection(source *records.Object, record *protocol.Record, excluded Exclusion) {
 	if !source.Label.Object.IsParity() {
-		record.IsProtected, record.IsDecodable = t.IsProtected(source), record.Damage != protocol.CodeUnrecovered && t.isDecodableWithout(source, excluded)
+		record.IsProtected, record.IsDecodable = t.SurvivesAnyHolder(source), record.Damage != protocol.CodeUnrecovered && t.isDecodableWithout(source, excluded)
 	}
 }
 
@@ -205,7 +229,7 @@ func (t *Table) GetProtection(ref protocol.CopyRef) protocol.ProtectionState {
 	switch document := t.records.FindObject(ref.Object); {
 	case document == nil || document.Label.Version != ref.Version:
 		return protocol.ProtectionReplaced
-	case t.IsProtected(document):
+	case t.SurvivesAnyHolder(document):
 		return protocol.ProtectionComplete
 	case t.GetAvailability(document) != Available:
 		return protocol.ProtectionStranded
