@@ -83,7 +83,11 @@ func (p *Peer) receiveTransfer(exchange *transport.Stream, header *protocol.Stre
 	}
 	t := &incomingTransfer{batchSteps: p.newBatchSteps(), header: header, exchange: &interruptibleExchange{Stream: exchange}}
 	t.input = stream.ReceiveBatch(t.exchange, header)
-	p.host.Run(func() { p.node.Holder.Receiver.AcceptStream(exchange.GetRemote().Caller, header, t) })
+	if p.limitMonitor.limits.AllowsPadding(header.PaddingSize) {
+		p.host.Run(func() { p.node.Holder.Receiver.AcceptStream(exchange.GetRemote().Caller, header, t) })
+	} else {
+		t.Finish(protocol.NewError(protocol.CodeIneligible, "the monthly traffic of peer %s is too low for %d bytes of padding", p.GetID(), header.PaddingSize))
+	}
 	t.runSteps()
 }
 

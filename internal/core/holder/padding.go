@@ -10,10 +10,11 @@ import (
 const maxPaddingStreamCount = 32
 
 // sendPadding implements bandwidth.Config.SendPadding. It prefers other failure domains, whose paths include the uplink.
+// It avoids slow peers, which include those with little monthly traffic.
 func (s *Sender) sendPadding(count int, size int64, done func(error)) (streams []bandwidth.Stream) {
 	self := s.getRecord()
 	receivers := placement.ChoosePeers(s.reactor, s.table, protocol.GroupConfig{}, count, s.hasDirectPath, func(record protocol.PeerRecord) (penalty int) {
-		if record.Domain == self.Domain || record.Reachability.IsOutboundOnly || s.results.hasFailed(record.ID) {
+		if record.Domain == self.Domain || record.Reachability.IsOutboundOnly || record.HasSlowUplink() || s.results.hasFailed(record.ID) {
 			penalty++
 		}
 		return penalty

@@ -27,8 +27,10 @@ const (
 
 	// minHandoffDuration suffices for the seats, and for the documents of a peer that has not had to measure its uplink.
 	minHandoffDuration = time.Minute
-	// handoffTimeFactor allows for a household that uses half of the uplink meanwhile.
-	handoffTimeFactor = 2
+	// reserveFactor allows for readers, or a household, that use half of the uplink during the handoffs before a pause.
+	reserveFactor = 2
+	// maxPaddingShare of the monthly traffic is a tenth of the margin.
+	maxPaddingShare = marginShare / 10
 
 	// CheckInterval is the longest time for which a running peer may overlook a Pause.
 	CheckInterval = time.Second
@@ -82,9 +84,9 @@ type Reserve struct {
 
 // GetReserve takes the peer's uplink in bytes per second, or zero if that is unknown or unlimited.
 func (l Limits) GetReserve(heldBytes, uplink int64) Reserve {
-	reserve := Reserve{Duration: minHandoffDuration, ByteCount: int64(handoffFactor*float64(heldBytes)) + l.GetMargin()}
+	reserve := Reserve{Duration: minHandoffDuration, ByteCount: int64(reserveFactor*handoffFactor*float64(heldBytes)) + l.GetMargin()}
 	if uplink > 0 {
-		reserve.Duration += handoffTimeFactor * time.Duration(heldBytes/uplink) * time.Second
+		reserve.Duration += reserveFactor * time.Duration(heldBytes/uplink) * time.Second
 	}
 	return reserve
 }
@@ -116,6 +118,12 @@ func (l Limits) GetUploadCeiling() int64 {
 		return 0
 	}
 	return max(int64(burstFactor*float64(l.MonthlyTraffic)/2/longestMonth.Seconds()), minUploadCeiling)
+}
+
+// AllowsPadding reports whether the peer may receive size bytes with which another measures its uplink.
+// Neither the upload ceiling nor the load limit bounds them, so they could use up the reserve between two checks.
+func (l Limits) AllowsPadding(size int64) bool {
+	return l.MonthlyTraffic == 0 || float64(size) <= maxPaddingShare*float64(l.MonthlyTraffic)
 }
 
 // GetMargin returns the part of the monthly traffic that the count never reaches.

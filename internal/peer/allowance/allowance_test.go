@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"custody/internal/base/units"
+	"custody/internal/protocol"
 )
 
 func TestFindPause(t *testing.T) {
@@ -58,6 +59,14 @@ func TestLoadLimitSpreadsTheTrafficOverTheMonth(t *testing.T) {
 		}
 		if pausedCount > 0 || usage.ByteCount < 90e9 {
 			t.Errorf("with the hours %q the peer used %s and paused for %d epochs, expected at least 90 GB without a pause", hours, units.Size(usage.ByteCount), pausedCount)
+		}
+	}
+}
+
+func TestOnlyASmallMonthlyLimitRefusesPadding(t *testing.T) {
+	for limit, expected := range map[units.Size]bool{0: true, 10e9: false, 20e9: true} {
+		if actual := (Limits{MonthlyTraffic: limit}).AllowsPadding(protocol.MaxPaddingSize); actual != expected {
+			t.Errorf("a limit of %s allows the largest padding: %t, expected %t", limit, actual, expected)
 		}
 	}
 }
