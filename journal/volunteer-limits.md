@@ -22,8 +22,9 @@ The mean rate only decides whether it is a witness or a relay. A ceiling of 50 t
 The saved count runs ahead of the real one, by 10 s at that ceiling. A crash therefore overstates the month by 0.01% of a large limit, and an unreadable file counts as a full month.
 
 With a limit of 12 MB, a flood of reads and one SIGKILL, the interface of an emulated home had carried 8.8 MB when the peer paused without a copy, and 644 bytes in the next 20 s.
-A later run of that test kept the limit, but paused with 14 of 24 copies. Its reserve of 2.8 MB was gone in 8 s, in which the ceiling allowed 1 MB.
-The receivers of its handoffs had begun to measure their uplinks, with padding to random peers, and readers took about half of what it sent. Senders now avoid such a peer. It also refuses padding above 0.1% of its month, which still lets 1 MB arrive, and reserves twice its load.
+Two later runs on a saturated machine kept the limit, but paused with copies. My wrong guess was that the padding of other peers' measurements had used up the reserve.
+Both had ended after exactly 8 s, the test's `--stop-timeout`. That flag now counts only from a signal, because a large load may need longer before a pause.
+Padding was indeed unbounded, though: one stream may have 12 MB. Senders now avoid such a peer, and it refuses more than 0.1% of its month, which still lets 1 MB arrive.
 The margins are 2.7 MB of so small a limit, and 2% of 100 GB. Nothing bounds the connection attempts of other machines to a paused peer.
 
 ## Suspend

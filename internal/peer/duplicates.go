@@ -237,7 +237,9 @@ func (m *duplicateMonitor) resolveConflict(local, other *protocol.Instance) {
 	p, cause := m.peer, newDuplicateError(m.peer.GetID(), other.Address)
 	p.logger.Error("handing off before stopping", "error", cause)
 	p.tasks.Go(func() {
-		p.handOffWork()
+		serving, endServing := context.WithCancel(p.lifetime)
+		endServing()
+		p.handOffWork(serving)
 		p.stop(fmt.Errorf("%w; keep this data directory while 'custody inspect' lists a copy in it", cause))
 	})
 }

@@ -260,12 +260,12 @@ func (p *Peer) GetRecord() (record protocol.PeerRecord) {
 // Run serves until ctx ends, a pause is due, the peer has left the archive, or its disk fails, and then releases everything.
 // After ctx ends it hands off leaderships, seats and copies for at most StopTimeout.
 func (p *Peer) Run(ctx context.Context) error {
-	ctx, beginStop := context.WithCancel(ctx)
+	running, beginStop := context.WithCancel(ctx)
 	defer beginStop()
 	p.tasks.Go(func() { p.limitMonitor.watchLimits(beginStop) })
 	select {
-	case <-ctx.Done():
-		p.handOffWork()
+	case <-running.Done():
+		p.handOffWork(ctx)
 	case <-p.lifetime.Done():
 	}
 	failure := context.Cause(p.lifetime)

@@ -23,10 +23,12 @@ type StopProgress struct {
 	IsFinal     bool // These copies stay on the disk.
 }
 
-// handOffWork hands off copies and seats for as long as that makes progress, and for at most StopTimeout.
-func (p *Peer) handOffWork() {
-	ctx, cancel := context.WithTimeout(p.lifetime, p.config.StopTimeout)
+// handOffWork hands off copies and seats for as long as that makes progress, and at most until StopTimeout after serving has ended.
+// A signal ends that context. A pause does not, because the volunteer's limits bound its handoffs, and a large load may need longer.
+func (p *Peer) handOffWork(serving context.Context) {
+	ctx, cancel := context.WithCancel(p.lifetime)
 	defer cancel()
+	defer context.AfterFunc(serving, func() { time.AfterFunc(p.config.StopTimeout, cancel) })()
 	p.host.Run(p.node.BeginStop)
 	var previousWork uint64
 	var replicaCount, previousReplicaCount int
