@@ -56,3 +56,16 @@ The gain is computed, not measured: at 5% churn an hour, the groups that lose th
 
 The hysteresis needs no state, because a group's own size tells on which side it was. The permission is a field of the format order, and not a key of the profile, which earlier releases would refuse.
 Those releases did not record whether `--witnesses 5` was typed or was the default. An existing archive with five therefore grows from `upgrade finalize` on, unless that has `--keep-witness-count`.
+
+## Days without an operator
+
+`TestArchiveNeedsNoOperator` runs with parity. A third of the peers stop together for 8 hours each night. In each hour 5% lose power for up to 4 hours, and 1% of those never return. The simulator counts the majorities every 30 s.
+
+| Run | Power losses; for good | Groups without a majority | Failed reads |
+|---|---|---|---|
+| 24 peers, 2 groups of five, 30 days | 676; 8 | 0 | 36 of 82,053; every document was readable at the end |
+| 48 peers, 4 groups of seven, stopped after 14 days | 648; 2 | 0 | 21 of 38,370 |
+| 30 processes, 8 groups of five, 5 days of 95 s, with two kills each | 10; 5 | 0 | 0 of 17,082 |
+
+I traced 26 failed reads to four documents. The holder of three had lost power within minutes of an overwrite, apparently before that version had a stripe.
+A day of 48 peers takes 3 to 4 minutes, nearly all of it heartbeats and periodic checks, so the whole month ran only at the smaller size.
