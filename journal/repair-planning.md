@@ -24,6 +24,9 @@ A slow import pays for restriping with reads: 5.5 times its bytes at 100 documen
 The first version encoded full stripes during a load. That made a load of 400,000 small documents take 58 to 64 s instead of 23 s on four cores. With every document waiting until stores pause,
 or for half an epoch, it takes 27 s. It also started the longest stripes first, so that on home links 95% of the waiting documents were still unprotected when most parity bytes existed. Short stripes now lead.
 
+That order exposed a livelock on real peers. When the budget allowed one stripe for each plan, every plan began with the short leftover of its packing, which was wasteful and so joined the next plan too.
+A compaction now leaves alone the stripes that it has created, so each document moves at most once in it.
+
 ## No index of the work
 
 The ledger caches each stripe's health, and counts its changes. A plan reads the cached health of all stripes, and the shards of the unhealthy ones, only after a change.

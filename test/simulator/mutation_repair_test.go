@@ -30,6 +30,10 @@ var repairMutations = []mutation{
 		original: "case len(failed) > 0:", replacement: "case false:",
 	},
 	{
+		name: "compaction replaces its own stripes", file: "core/repairplan/packing.go", tests: "RestripingEnds",
+		original: "!stripe.IsCompacted &&", replacement: "",
+	},
+	{
 		name: "stripe with a deleted member stays", file: "core/repairplan/packing.go", tests: "DeletedMemberIsReplaced",
 		original: "compacts && stripe.HasDeletedMember", replacement: "false",
 	},

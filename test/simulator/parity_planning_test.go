@@ -250,6 +250,27 @@ func TestSmallStripesAreMerged(t *testing.T) {
 	})
 }
 
+// The budget lets each plan start one stripe, and the leftover of a packing is both the shortest stripe and a wasteful one.
+func TestRestripingEndsAlthoughEachPlanStartsOneStripe(t *testing.T) {
+	t.Parallel()
+	size := repairShape
+	size.objectCount, size.unusedGroupCount = 35, 1000
+	runScript(t, size, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.runOperations(len(c.objects), func(cl *client, index int, done func()) {
+			cl.storeObjects(c.objects[index:index+1], int64(smallObjectSize*(4-index/32*3)), false, done)
+		})
+		c.waitForFullProtection(3)
+		c.RunFor(2 * c.epoch)
+		c.deleteObjects(c.objects[0], c.objects[8], c.objects[16], c.objects[24], c.objects[25], c.objects[26], c.objects[27], c.objects[28])
+		c.RunFor(30 * c.epoch)
+		c.assertNoError(c.checkFullProtection())
+		startCount := c.countDerivations()
+		c.RunFor(12 * c.epoch)
+		c.assertTrue(*startCount <= 1, "%d derivations have started in a group at rest, expected at most one sample", *startCount)
+	})
+}
+
 func TestBulkDeleteIsNotDelayedByTheBudget(t *testing.T) {
 	t.Parallel()
 	size := budgetShape

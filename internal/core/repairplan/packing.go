@@ -109,7 +109,7 @@ func listSources(stripes []Stripe, compacts bool) (sources []source) {
 		// A stripe stays for as long as one member needs it. Moving only the others would double their parity, and is done only to protect them.
 		isBroken := stripe.IsWrong || stripe.countSpareShards(stripe.getHealth()) < 0
 		isRequired := isBroken || isComplete && (stripe.isPartlyReplaced() || compacts && stripe.HasDeletedMember)
-		if len(movable) > 0 && !stripe.IsRemovable && (isRequired || compacts && isComplete && stripe.IsEstablished && stripe.isWasteful()) {
+		if len(movable) > 0 && !stripe.IsRemovable && (isRequired || compacts && isComplete && stripe.IsEstablished && !stripe.IsCompacted && stripe.isWasteful()) {
 			sources = append(sources, source{stripe, movable, isRequired})
 		}
 	}

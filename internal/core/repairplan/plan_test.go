@@ -193,6 +193,7 @@ func TestRestripingMustSaveATenth(t *testing.T) {
 		{"10% less", newPair(800), "restripe 8 members; restripe 8 members"},
 		{"9% less", newPair(820), ""},
 		{"a large document hides no saving", append(newPair(100), large), "restripe 8 members; restripe 8 members"},
+		{"no stripe is replaced twice in one compaction", []Stripe{parseStripe(1, "DPPPPPPPPPPP"), parseStripe(2, "PDPPPPPPPPPP", func(s *Stripe) { s.IsCompacted = true })}, ""},
 		{"partial stripes merge", []Stripe{parseStripe(1, "DPPPPPPPPPPP"), parseStripe(2, "PDPPPPPPPPPP")}, "restripe 2 members"},
 		{"a required stripe takes no other along for nothing", []Stripe{parseStripe(1, "-DDDDDDDPPPPPPPP"), parseStripe(2, "DDDDDDDPPPPPPPP")}, "restripe 7 members"},
 	} {
@@ -295,7 +296,7 @@ func (g *modelGroup) applyJobs(jobs []Job) {
 	var created []Stripe
 	for _, job := range jobs {
 		plan := job.BuildStripePlan(g.random)
-		stripe := Stripe{ID: plan.ID, Length: job.length, ColumnCount: len(plan.Columns), UsedSlots: plan.ParitySlots, IsEstablished: true}
+		stripe := Stripe{ID: plan.ID, Length: job.length, ColumnCount: len(plan.Columns), UsedSlots: plan.ParitySlots, IsEstablished: true, IsCompacted: true}
 		for slot := range plan.ParitySlots.IterateSlots() {
 			stripe.Rows[slot] = ShardAvailable
 		}
@@ -315,6 +316,9 @@ func (g *modelGroup) applyJobs(jobs []Job) {
 
 // compactStripes plans anew after each part of the work, as a leader does whose budget delays the rest.
 func (g *modelGroup) compactStripes(t *testing.T) {
+	for index := range g.stripes {
+		g.stripes[index].IsCompacted = false
+	}
 	for range 100 {
 		jobs := PlanWork(Group{Stripes: g.stripes, MayCreateStripes: true, CompactsStripes: true}).Jobs
 		if len(jobs) == 0 {

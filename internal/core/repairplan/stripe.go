@@ -60,9 +60,12 @@ type Stripe struct {
 	IsEstablished    bool
 	IsRemovable      bool // No member relies on it: each is in a newer, established stripe, or it was never established and cannot decode.
 	HasDeletedMember bool
-	IsWrong          bool // Intact shards have decoded to a wrong digest.
-	IsSampled        bool // It is due for a check of its parity.
-	IsDeferred       bool // A derivation for it is being prepared, is pending, or has just failed.
+	// IsCompacted means that the running compaction has created the stripe, and so does not replace it again to save space.
+	// Otherwise each plan could start with the same leftover stripe, and the others would never get the budget.
+	IsCompacted bool
+	IsWrong     bool // Intact shards have decoded to a wrong digest.
+	IsSampled   bool // It is due for a check of its parity.
+	IsDeferred  bool // A derivation for it is being prepared, is pending, or has just failed.
 }
 
 // health has the slots of a stripe by what they need.

@@ -70,6 +70,7 @@ type parityPlanner struct {
 	awaited       map[protocol.ObjectID]bool
 
 	isCompacting      bool
+	compactionStart   protocol.Position
 	compactedAt       reactor.Instant
 	compactedRevision uint64
 	nextSampleAt      reactor.Instant
@@ -131,6 +132,9 @@ func (p *parityPlanner) startPeriodicWork() {
 	if now-p.compactedAt >= compactionEpochCount*epoch {
 		p.compactedAt, p.isPlanPending = now, p.isPlanPending || len(p.blocked) > 0
 		if p.compactedRevision != p.getStripes().GetRevision() && p.hasEnoughHolders() {
+			if !p.isCompacting {
+				p.compactionStart = p.leader.GetLedger().GetApplied()
+			}
 			p.isCompacting, p.isPlanPending = true, true
 		}
 	}
@@ -233,7 +237,7 @@ func (p *parityPlanner) describeStripe(stripe *stripes.Stripe) repairplan.Stripe
 		}
 		described.Members = append(described.Members, member)
 	}
-	described.BlockedSlots = p.blocked[stripe.ID].slots
+	described.BlockedSlots, described.IsCompacted = p.blocked[stripe.ID].slots, protocol.Position(stripe.Created) > p.compactionStart
 	_, described.IsSampled = p.sampled[stripe.ID]
 	// A stripe that was never established is begun anew if it cannot decode, unless it may yet be the only way to an unavailable member.
 	isAbandoned := !stripe.IsDecodable() && (stripe.AvailableMembers == stripe.Members || stripe.IsLost())
