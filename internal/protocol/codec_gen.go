@@ -1394,11 +1394,15 @@ func (z CheckUnlabelledBytes) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z CheckedTransfer) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *CheckedTransfer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint32(o, uint32(z.History))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CodeIndexes)))
+	for za0001 := range z.CodeIndexes {
+		o = msgp.AppendInt(o, z.CodeIndexes[za0001])
+	}
 	return
 }
 
@@ -1423,6 +1427,27 @@ func (z *CheckedTransfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CodeIndexes")
+			return
+		}
+		if cap(z.CodeIndexes) >= int(zb0003) {
+			z.CodeIndexes = (z.CodeIndexes)[:zb0003]
+		} else {
+			z.CodeIndexes = make([]int, zb0003)
+		}
+		for za0001 := range z.CodeIndexes {
+			z.CodeIndexes[za0001], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CodeIndexes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1436,8 +1461,8 @@ func (z *CheckedTransfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z CheckedTransfer) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size
+func (z *CheckedTransfer) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.CodeIndexes) * (msgp.IntSize))
 	return
 }
 
@@ -20465,8 +20490,8 @@ func (z TransferID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TransferOrigin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Transfer))
 	o, err = z.Command.MarshalMsg(o)
 	if err != nil {
@@ -20474,6 +20499,10 @@ func (z *TransferOrigin) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint32(o, uint32(z.TransferHistory))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RefusedObjects)))
+	for za0001 := range z.RefusedObjects {
+		o = msgp.AppendBytes(o, (z.RefusedObjects[za0001])[:])
+	}
 	return
 }
 
@@ -20518,6 +20547,27 @@ func (z *TransferOrigin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RefusedObjects")
+			return
+		}
+		if cap(z.RefusedObjects) >= int(zb0004) {
+			z.RefusedObjects = (z.RefusedObjects)[:zb0004]
+		} else {
+			z.RefusedObjects = make([]ObjectID, zb0004)
+		}
+		for za0001 := range z.RefusedObjects {
+			bts, err = msgp.ReadExactBytes(bts, (z.RefusedObjects[za0001])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "RefusedObjects", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -20532,7 +20582,7 @@ func (z *TransferOrigin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TransferOrigin) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Command.Msgsize() + msgp.Uint32Size
+	s = 1 + msgp.Uint64Size + z.Command.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.RefusedObjects) * (16 * (msgp.ByteSize)))
 	return
 }
 

@@ -149,12 +149,15 @@ type TransferOrigin struct {
 	Command  HistoryPoint
 	// TransferHistory is that of the command that prepared Transfer, if Command is a later one.
 	TransferHistory TimelineID
+	// RefusedObjects are those that the Commit of a store has refused, while the holder still has their copies.
+	RefusedObjects []ObjectID
 }
 
-// GetVersionOrigin returns the earliest command of o that follows the commit of version, if it has one.
-// The preparation of a handoff does, whereas its Commit may also follow the end of version.
-func (o TransferOrigin) GetVersionOrigin(version Version) HistoryPoint {
-	if o.TransferHistory != 0 && Position(version) < Position(o.Transfer) {
+// GetVersionOrigin returns the earliest command of o that follows the commit of the version of ref, if it has one.
+// The preparation of a handoff does, whereas its Commit may also follow the end of that version.
+// A version that its store's Commit has refused was never acknowledged, so the preparation suffices for it too.
+func (o TransferOrigin) GetVersionOrigin(ref CopyRef) HistoryPoint {
+	if o.TransferHistory != 0 && (Position(ref.Version) < Position(o.Transfer) || slices.Contains(o.RefusedObjects, ref.Object)) {
 		return HistoryPoint{Position: Position(o.Transfer), History: o.TransferHistory}
 	}
 	return o.Command
@@ -245,6 +248,8 @@ type CheckTransfer struct {
 // CheckedTransfer is the reply to CheckTransfer.
 type CheckedTransfer struct {
 	History TimelineID // Of the command that prepared the transfer.
+	// CodeIndexes has the index in Outcome.Codes for each of CheckTransfer.StoreLabels, which omit the items that the preparation has refused.
+	CodeIndexes []int
 }
 
 // GetPlacementHints asks the leader for PlacementHints. Its fields are only for base_format.go.

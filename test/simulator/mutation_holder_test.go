@@ -2,6 +2,22 @@ package simulator
 
 var holderMutations = []mutation{
 	{
+		name: "refused copy has its Commit as its origin", file: "core/holder/receive.go", tests: "CancelledCopyOfAPartlyCommittedStore",
+		original: "b.setRefusedObjects(incoming.listRefusedObjects(outcome))", replacement: "",
+	},
+	{
+		name: "refused copy has its Commit as its origin in a check", file: "core/witness/foreign_copies.go", tests: "CancelledCopyOfAPartlyCommittedStore",
+		original: "min(len(origin.RefusedObjects), protocol.MaxBatchCount)", replacement: "0",
+	},
+	{
+		name: "committed copy beside a refused one loses its origin", file: "protocol/queries.go", tests: "CancelledCopyOfAPartlyCommittedStore", unitPackage: "core/ledger",
+		original: "slices.Contains(o.RefusedObjects, ref.Object)", replacement: "slices.Contains(o.RefusedObjects, ref.Object) || len(o.RefusedObjects) > 0",
+	},
+	{
+		name: "leader gives the receiver the code of another object", file: "core/witness/foreign_copies.go", tests: "CancelledCopyOfAPartlyCommittedStore",
+		original: "append(codeIndexes, indexByObject[label.Object])", replacement: "append(codeIndexes, 0*indexByObject[label.Object])",
+	},
+	{
 		name: "check omits the digests", file: "core/holder/reconcile.go", tests: "EqualVersionSeeds",
 		original: "if r.hasInheritedVersion(g, copies) {", replacement: "if false {",
 	},

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -240,4 +241,71 @@ func TestForeignCopyOutlastsAnImmediateReplacementOfRestoredWitnesses(t *testing
 func TestRecoveryWipesTheCancelledCopyOfAPartlyCommittedHandoff(t *testing.T) {
 	t.Parallel()
 	testassert.RequireNoError(t, runScenario(6213, getTraceOutput(), drawRecoveryShape, runRecoveryScenario).Err)
+}
+
+// loseCommitOfPartlyCancelledStore stores two objects in one transfer, and overwrites and deletes the first before its Commit.
+// It then destroys the witnesses that have that Commit. The holder's checks stay withheld, so it still has the cancelled copy.
+func (c *cluster) loseCommitOfPartlyCancelledStore() (holder *host) {
+	c.setRotationPaused(true)
+	c.assertResult(c.readFirstObject(), resultNotFound)
+	var transfer protocol.TransferID
+	deliverCommit := c.holdMessages(func(from, to *host, message protocol.Message) bool {
+		if !isGroupRequest[*protocol.Commit](from, to, message) {
+			return false
+		}
+		commit := message.(*protocol.GroupRequest).Body.Message.(*protocol.Commit)
+		holder, transfer = cmp.Or(holder, from), cmp.Or(transfer, commit.Transfer)
+		return commit.Transfer == transfer
+	})
+	writer := c.startClient(protocol.RoleWriter)
+	waitForStore := c.startOperation(writer, func(done func()) *operation { return writer.storeObjects(c.objects, smallObjectSize, false, done)[1] })
+	c.waitForCondition(time.Minute, "the Commit of both objects is sent", func() bool { return holder != nil })
+	c.assertResult(c.storeFirstObject(), resultOK)
+	c.assertResult(c.deleteFirstObject(), resultOK)
+	leader, followers := c.getRoles()
+	deletedAt := leader.node.Witness.GetLedger(0).GetApplied()
+	c.waitForCondition(time.Minute, "the survivor has applied the delete", func() bool { return followers[0].node.Witness.GetLedger(0).GetApplied() >= deletedAt })
+	removeCut := c.isolateHosts(followers[0])
+	c.holdMessages(func(from, to *host, message protocol.Message) bool {
+		// The writer would otherwise repeat the store of the refused object.
+		return isGroupRequest[*protocol.CheckCopies](from, to, message) || isGroupRequest[*protocol.PrepareStore](from, to, message)
+	})
+	deliverCommit()
+	c.assertResult(waitForStore(), resultOK)
+	origin := holder.node.Holder.Inventory.GetOrigin(0, transfer)
+	c.assertTrue(slices.Equal(origin.RefusedObjects, c.objects[:1]), "the holder's refused objects are %v, expected %v", origin.RefusedObjects, c.objects[:1])
+	c.destroyWitnesses(followers[0])
+	removeCut()
+	c.assertTrue(len(holder.disk.copies) == 2, "the holder has %d copies before the recovery, expected 2", len(holder.disk.copies))
+	return holder
+}
+
+func TestRecoveryWipesOnlyTheCancelledCopyOfAPartlyCommittedStore(t *testing.T) {
+	t.Parallel()
+	twoObjectShape := restoreShape
+	twoObjectShape.objectCount = 2
+	for _, isListedFirst := range []bool{true, false} {
+		runScript(t, twoObjectShape, func(c *cluster) {
+			holder := c.loseCommitOfPartlyCancelledStore()
+			if !isListedFirst {
+				c.holdMessages(func(from, _ *host, message protocol.Message) bool {
+					_, isListing := message.(*protocol.CopyPage)
+					return isListing && from == holder
+				})
+			}
+			c.requirePlan().requireThrough(recovery.StepFinish)
+			c.passMessages()
+			c.RunFor(time.Minute)
+			c.requirePlan().requireFinish()
+			c.RunFor(time.Minute)
+			copyCount := 0
+			for _, h := range c.hosts {
+				copyCount += len(h.disk.copies)
+			}
+			c.assertTrue(copyCount == 1, "the peers have %d copies, expected 1", copyCount)
+			c.assertResult(c.startOperation(c.clients[0], func(done func()) *operation { return c.clients[0].readObject(c.objects[1], done) })(), resultOK)
+			c.assertResult(c.readFirstObject(), resultNotFound)
+			c.assertTrue(!c.isListingIncomplete(), "the listing is incomplete after an acknowledged delete")
+		})
+	}
 }

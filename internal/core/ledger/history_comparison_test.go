@@ -162,25 +162,31 @@ func TestSurvivorKeepsAStoreThatAResumedLeaderHasAborted(t *testing.T) {
 	intact.expectLostStoreIsKept(prepared)
 }
 
-// Only the lost majority has the Commit, which is the origin of both copies of the batch.
-func TestKnownIssueCancelledCopyOfAPartlyCommittedStoreBlocksItsName(t *testing.T) {
+// Only the lost majority has the Commit, which is the origin of the batch's committed copy alone.
+func TestCancelledCopyOfAPartlyCommittedStoreShowsNoFork(t *testing.T) {
 	f := newFixture(t)
 	batch := f.prepareStore(f.newStore(peerB, "committed", "cancelled"))
 	f.storeObjects(peerA, "cancelled")
 	f.deleteObject("cancelled")
 	survivor := f.cloneFixture()
 	f.expectCodes(f.commitObjects(peerB, batch, "committed", "cancelled"), protocol.CodeOK, protocol.CodeSuperseded)
+	committed, cancelled := newLabel("committed", batch, batch), newLabel("cancelled", batch, batch)
+	origin := protocol.TransferOrigin{
+		Transfer: batch, Command: f.GetTimeline().GetLastCommand(), TransferHistory: f.GetTimeline().GetTimelineID(protocol.Position(batch)),
+		RefusedObjects: []protocol.ObjectID{cancelled.Object},
+	}
+	if actual := origin.GetVersionOrigin(committed.GetRef()); actual != origin.Command {
+		t.Errorf("the origin of the committed copy is %+v, expected its Commit %+v", actual, origin.Command)
+	}
 	survivor.beginGeneration()
 	survivor.applyCommand(writer, &protocol.Adopt{
-		Holder: peerB, Labels: []protocol.Label{newLabel("cancelled", batch, batch)}, Origins: []protocol.HistoryPoint{f.GetTimeline().GetLastCommand()},
+		Holder: peerB, Labels: []protocol.Label{cancelled}, Origins: []protocol.HistoryPoint{origin.GetVersionOrigin(cancelled.GetRef())},
 	})
 	survivor.openGroup()
 	survivor.applyCommand(writer, &protocol.FinishRecovery{})
-	var violation error
-	if _, err := survivor.GetRecord(getObjectID("cancelled")); err != nil && err.Code == protocol.CodeUnrecovered {
-		violation = fmt.Errorf("the lookup of a deleted object is refused: %w", err)
+	if _, err := survivor.GetRecord(cancelled.Object); err == nil || err.Code != protocol.CodeNotFound {
+		t.Errorf("the lookup of the deleted object returns %v, expected %s", err, protocol.CodeNotFound)
 	}
-	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestAssumedForkConflictsWithAReadOfAKeptObject(t *testing.T) {

@@ -57,7 +57,7 @@ func (s *Service) handleListCopies(request reactor.Request, query *protocol.List
 				return len(query.Groups) > 0 && !isSelected || isWiping[found.Label.GetRef()]
 			})
 			for index, listed := range page.Copies {
-				page.Copies[index].Origin = s.config.Holder.Inventory.GetOrigin(s.getGroup(listed.Label.Object), listed.Label.Transfer).GetVersionOrigin(listed.Label.Version)
+				page.Copies[index].Origin = s.config.Holder.Inventory.GetOrigin(s.getGroup(listed.Label.Object), listed.Label.Transfer).GetVersionOrigin(listed.Label.GetRef())
 			}
 			reply(page)
 		})

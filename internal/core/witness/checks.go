@@ -142,7 +142,7 @@ func (c *copyChecker) decideCheck(check waitingCheck, isConfirmed bool) checkRes
 		if facts.Status == protocol.CopyStatusObsolete {
 			listed, listedHolder = state.FindListedCopy(ref.Object, ref.Version)
 			facts.AwaitsLedger = state.GetRecovery().MayBeInOtherTimeline(ref)
-			facts.IsUncompared = state.GetRecovery().RequiresForkAssumption(check.holder, ref, origins[ref.Transfer].GetVersionOrigin(ref.Version))
+			facts.IsUncompared = state.GetRecovery().RequiresForkAssumption(check.holder, ref, origins[ref.Transfer].GetVersionOrigin(ref))
 			_, facts.HasFailedWrite = slices.BinarySearch(check.request.FailedIndexes, index)
 			_, facts.IsDivergent = slices.BinarySearch(reply.ForeignIndexes, index)
 		}

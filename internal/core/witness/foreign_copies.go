@@ -29,10 +29,11 @@ func (e rollbackEvidence) isEmpty() bool {
 
 type originsByTransfer map[protocol.TransferID]protocol.TransferOrigin
 
-// indexOrigins ignores the origins beyond the number of copies, which bounds the work of a check.
+// indexOrigins ignores the origins beyond the number of copies, and the refused objects beyond the size of a transfer, which bounds the work of a check.
 func indexOrigins(request *protocol.CheckCopies) originsByTransfer {
 	origins := originsByTransfer{}
 	for _, origin := range request.Origins[:min(len(request.Origins), len(request.Copies))] {
+		origin.RefusedObjects = origin.RefusedObjects[:min(len(origin.RefusedObjects), protocol.MaxBatchCount)]
 		origins[origin.Transfer] = origin
 	}
 	return origins
@@ -106,4 +107,20 @@ func (c *copyChecker) addCommitPoint(result protocol.Message) protocol.Message {
 	outcome := *stored
 	outcome.Commit = c.leader.GetLedger().GetTimeline().GetLastCommand()
 	return &outcome
+}
+
+// listCodeIndexes returns protocol.CheckedTransfer.CodeIndexes. They are valid only if Ledger.CheckStream accepts query.
+func (c *copyChecker) listCodeIndexes(query *protocol.CheckTransfer) (codeIndexes []int) {
+	pending := c.leader.GetLedger().GetTransfers().FindTransfer(query.Transfer)
+	if pending == nil || len(query.StoreLabels) == 0 {
+		return nil
+	}
+	indexByObject := make(map[protocol.ObjectID]int, len(pending.Objects))
+	for index, object := range pending.Objects {
+		indexByObject[object] = index
+	}
+	for _, label := range query.StoreLabels {
+		codeIndexes = append(codeIndexes, indexByObject[label.Object])
+	}
+	return codeIndexes
 }

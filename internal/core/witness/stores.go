@@ -173,6 +173,7 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 func (l *leadership) checkTransfer(receiver protocol.PeerID, query *protocol.CheckTransfer, reply replyFunc) {
 	evaluate := func() protocol.Message {
 		checked := &protocol.CheckedTransfer{History: l.leader.GetLedger().GetTimeline().GetTimelineID(protocol.Position(query.Transfer))}
+		checked.CodeIndexes = l.checker.listCodeIndexes(query)
 		return selectReply(checked, cmp.Or(l.supervisor.recordTransferReport(query.Transfer), l.leader.GetLedger().CheckStream(receiver, query)))
 	}
 	if protocol.Position(query.Transfer) > l.leader.GetLedger().GetApplied() {
