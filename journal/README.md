@@ -27,6 +27,12 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 
 - [Parity across documents: the code and its format](parity-code.md)
 - [What the models of parity say](parity-models.md)
+- [Where parity's state lives, and how its rules are checked](parity-state.md)
+- [Stripes in the ledger](stripes-in-the-ledger.md)
+- [Planning stripes and repairs](repair-planning.md)
+- [The encoder](parity-encoder.md)
+- [Placement classes](placement-classes.md)
+- [A read races its holder against a decoder](decoding-reads.md)
 - [The keys of a collection](collection-keys.md)
 
 ## Witnesses
@@ -40,6 +46,9 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [False elections: the leader's snapshot](leader-stalls.md)
 - [A leader on a bad link](leader-link.md)
 - [Witnesses on slow uplinks](slow-witnesses.md)
+- [Witnesses that stop and sleep](seats.md)
+- [Resuming beside a silent voter](monitors.md)
+- [Which fork detectors the monitors make unnecessary](fork-detectors.md)
 
 ## Handoffs and placement
 
@@ -48,6 +57,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Making a store cheaper](store-fsyncs.md)
 - [Batch cap](batch-cap.md)
 - [Stopping a peer](stopping-a-peer.md)
+- [Active hours, monthly traffic and the suspend hook](volunteer-limits.md)
 - [Handoff speed](handoff-speed.md)
 - [What robustness costs a handoff](handoff-cost.md)
 - [Overload at many peers](overload-collapse.md)

@@ -47,7 +47,10 @@ func runPowerFailure(c *cluster) {
 		c.assertTrue(c.GetNow() < deadline, "the recovery has not finished after %s; route %+v", recoveryTimeout, s.group.route)
 		s.runAdministrator()
 	}
-	restartHistory := s.markHistory()
+	restartHistory := func() {} // A group that has resumed by itself must have lost nothing.
+	if !hasResumed() {
+		restartHistory = s.markHistory()
+	}
 	c.RunFor(c.DrawDuration(0, 10*time.Second))
 	load.stopWorkload()
 	restartHistory()

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"custody/internal/core/ledger/records"
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/protocol"
 )
 
@@ -72,14 +73,14 @@ func (p *parityPlanner) awaitProtection(query *protocol.AwaitProtection) protoco
 	}
 	reply := &protocol.Protection{States: make([]protocol.ProtectionState, len(query.Versions))}
 	var unstriped []*records.Object
-	isConcentrated := false
+	hasConcentrated := false
 	for index, ref := range query.Versions {
 		if _, err := p.leader.GetLedger().GetRecord(ref.Object); err != nil && err.Code != protocol.CodeNotFound {
 			return err
 		}
 		reply.States[index] = p.getStripes().GetProtection(ref)
 		if document := p.leader.GetLedger().GetRecords().FindObject(ref.Object); reply.States[index] == protocol.ProtectionPending {
-			isConcentrated = isConcentrated || p.getStripes().IsConcentrated(document)
+			hasConcentrated = hasConcentrated || isConcentrated(p.getStripes(), document)
 			if document.Stripe == 0 {
 				unstriped = append(unstriped, document)
 			}
@@ -89,7 +90,7 @@ func (p *parityPlanner) awaitProtection(query *protocol.AwaitProtection) protoco
 		}
 	}
 	reply.Obstacle = p.getObstacle(slices.Values(unstriped))
-	if reply.Obstacle == protocol.ObstacleNone && isConcentrated {
+	if reply.Obstacle == protocol.ObstacleNone && hasConcentrated {
 		reply.Obstacle = protocol.ObstacleTooFewPeers
 	}
 	for _, document := range unstriped {
@@ -99,6 +100,16 @@ func (p *parityPlanner) awaitProtection(query *protocol.AwaitProtection) protoco
 		}
 	}
 	return reply
+}
+
+// isConcentrated reports whether the parity of a protected document has been dispersed as far as it will be, and one holder can still take too much of it.
+func isConcentrated(table *stripes.Table, document *records.Object) bool {
+	for stripe := range table.IterateStripesOf(document) {
+		if !stripe.IsEstablished || stripe.EncoderRows != 0 {
+			return false
+		}
+	}
+	return table.IsProtected(document) && !table.SurvivesAnyHolder(document)
 }
 
 // reportWrongStripes has the stripes replaced. A false report costs only budget, since a stripe stays until a newer one protects its members.

@@ -103,11 +103,14 @@ func (r *audit) findSuspects(
 	suspects := map[protocol.CopyRef]FindingKind{}
 	for groupIndex, group := range groups {
 		for index, copyStatus := range statuses[groupIndex] {
-			switch copyStatus {
+			switch ref := copiesByGroup[group][index]; copyStatus {
 			case protocol.CopyStatusObsolete:
-				suspects[copiesByGroup[group][index]] = FindingDuplicate
+				// Obsolete parity is a copy of no document, and its holder may learn of it only at its next heartbeat.
+				if !ref.Object.IsParity() {
+					suspects[ref] = FindingDuplicate
+				}
 			case protocol.CopyStatusUnknown, protocol.CopyStatusSpare, protocol.CopyStatusUnadopted, protocol.CopyStatusOrphaned:
-				suspects[copiesByGroup[group][index]] = FindingUndecided
+				suspects[ref] = FindingUndecided
 			}
 		}
 	}

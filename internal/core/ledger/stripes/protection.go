@@ -193,16 +193,6 @@ func (t *Table) SurvivesAnyHolder(document *records.Object) bool {
 	return false
 }
 
-// IsConcentrated reports whether the parity of a protected document has been dispersed as far as it will be, and one holder can still take too much of it.
-func (t *Table) IsConcentrated(document *records.Object) bool {
-	for s := range t.IterateStripesOf(document) {
-		if !s.IsEstablished || s.EncoderRows != 0 {
-			return false
-		}
-	}
-	return t.IsProtected(document) && !t.SurvivesAnyHolder(document)
-}
-
 // IsDecodable reports whether a stripe of a document has enough available shards beside that document.
 func (t *Table) IsDecodable(document *records.Object) bool {
 	return t.isDecodableWithout(document, nil)
