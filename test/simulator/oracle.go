@@ -41,6 +41,8 @@ type oracle struct {
 	unverifiedOffers map[copyKey]bool
 	// unverifiedAdoptions holds those of them that an entry other than their Commit has made the record.
 	unverifiedAdoptions map[copyKey]bool
+	// rescuedCopies has the recorded copy that each handoff could rescue, by the copy that the handoff creates.
+	rescuedCopies map[copyKey]copyKey
 	// origins has the survivor's ledger from which each generation of group 0 started.
 	origins map[protocol.Generation]*ledger.Ledger
 	// acceptsStale is set if the administrator opens a recovering group before every peer was asked.
@@ -102,7 +104,8 @@ func newOracle(c *cluster) *oracle {
 		lostCopies: map[copyKey]bool{}, replacedAt: map[copyKey]time.Duration{}, storedValues: map[value]bool{},
 		failedReadCounts: map[copyKey]int{}, unlistedCopies: map[copyKey]bool{}, versionCopies: map[copyKey][]copyKey{},
 		verifiedCopies: map[copyKey]bool{}, unverifiedOffers: map[copyKey]bool{}, unverifiedAdoptions: map[copyKey]bool{},
-		origins: map[protocol.Generation]*ledger.Ledger{}, parity: newParityOracle(),
+		rescuedCopies: map[copyKey]copyKey{},
+		origins:       map[protocol.Generation]*ledger.Ledger{}, parity: newParityOracle(),
 	}
 	for _, route := range c.bootstrapRoutes {
 		initial := ledger.New(route)
@@ -285,7 +288,7 @@ func (o *oracle) checkPendingTransfer(pending *protocol.PendingTransfer) {
 		isCurrent := object != nil && object.exists && object.record.GetHolder() == pending.Sender && object.record.Label.Transfer < pending.ID
 		isKept := index < len(pending.KeptLabels) && pending.KeptLabels[index].Version != 0 &&
 			o.mayBeKept(pending.KeptLabels[index], protocol.Position(pending.ID))
-		if pending.Codes[index] == protocol.CodeOK && !isCurrent && !isKept && !o.isRescuable(object) && !o.hasAbortedCopy(pending, object) {
+		if pending.Codes[index] == protocol.CodeOK && !isCurrent && !isKept && !o.observeRescue(pending.ID, object) && !o.hasAbortedCopy(pending, object) {
 			o.cluster.failRun("P2: handoff %d of object %s is pending, but sender %s has no current copy", pending.ID, id, pending.Sender)
 		}
 	}

@@ -17,6 +17,19 @@ func (o *oracle) isRescuable(object *objectState) bool {
 	return isAdopted || o.unverifiedAdoptions[object.getCopyKey()] || object.record.Damage != protocol.CodeOK
 }
 
+// observeRescue reports whether the record of object, which may be nil, has been rescuable while transfer was pending, and has the same copy as then.
+// A holder may withdraw its damage mark beside a pending rescue. That rescue may still commit, because the commit checks the digest and releases the holder's copy.
+func (o *oracle) observeRescue(transfer protocol.TransferID, object *objectState) bool {
+	if object == nil || !object.exists {
+		return false
+	}
+	created := copyKey{object: object.record.Label.Object, transfer: transfer}
+	if o.isRescuable(object) {
+		o.rescuedCopies[created] = object.getCopyKey()
+	}
+	return o.rescuedCopies[created] == object.getCopyKey()
+}
+
 // hasAbortedCopy reports whether the sender of rescue has received the recorded version of object, which may be nil,
 // in a handoff that lies between the record's and rescue, and that is no longer pending.
 func (o *oracle) hasAbortedCopy(rescue *protocol.PendingTransfer, object *objectState) bool {

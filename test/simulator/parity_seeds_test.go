@@ -38,6 +38,12 @@ func TestParityRevocationSeeds(t *testing.T) {
 	runParitySeeds(t, 15, drawRevocationShape, func(c *cluster) { runRevocationScenario(c, c.DrawChance(0.5)) })
 }
 
+// Rebuilds race the rescues of the same documents.
+func TestParityRescueSeeds(t *testing.T) { runParitySeeds(t, 15, drawShape, runRescueScenario) }
+
+// Derivations and the handoffs of parity must delay no document beyond P5's limit.
+func TestParityLastingFaultSeeds(t *testing.T) { runParitySeeds(t, 50, drawShape, runLastingFaults) }
+
 // Deletes beside holders that are away find the stripes that have few spare shards.
 func TestParityDeleteSeeds(t *testing.T) {
 	runParitySeeds(t, 7, drawRecoveryShape, func(c *cluster) {

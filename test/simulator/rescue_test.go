@@ -45,6 +45,34 @@ func TestSpareCopyRescuesCorruptRecord(t *testing.T) {
 	})
 }
 
+func TestRescueCommitsAfterTheHolderHasWithdrawnItsDamageMark(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		sender, failing := c.handOffWithoutWipe()
+		failing.disk.readErrorProbability = 1
+		c.dropMessages(isOfferFrom(failing))
+		c.assertResult(c.readFirstObject(), resultRefused)
+		c.waitForFirstDamage(protocol.CodeCorrupt)
+		isWithdrawing := false
+		deliverWithdrawal := c.holdMessages(func(from, to *host, message protocol.Message) bool {
+			isWithdrawal := from == failing && isGroupRequest[*protocol.ReportDamage](from, to, message)
+			isWithdrawing = isWithdrawing || isWithdrawal
+			return isWithdrawal || isOfferFrom(failing)(from, to, message)
+		})
+		failing.disk.readErrorProbability = 0
+		c.waitForCondition(time.Minute, "the holder withdraws its mark", func() bool { return isWithdrawing })
+		sender.startPeer()
+		receiver := c.waitForStep(stepBytesReceived)
+		receiver.process.Pause()
+		deliverWithdrawal()
+		c.waitForFirstDamage(protocol.CodeOK)
+		c.assertTrue(c.getHolder(c.objects[0]) == failing, "the rescue has committed before the withdrawal")
+		receiver.process.Resume()
+		c.waitForCondition(time.Minute, "the rescue has committed", func() bool { return c.getHolder(c.objects[0]) == receiver })
+		c.assertFirstObjectIs(1)
+	})
+}
+
 func TestDeposedLeaderOrdersNoWipeOfTheLastIntactCopy(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
@@ -135,23 +163,23 @@ func TestUndecidedCopiesDoNotStarveOtherChecks(t *testing.T) {
 // TestRescueSeeds corrupts newly committed copies while their senders are down, under load and other faults.
 func TestRescueSeeds(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, func(seed uint64) Result {
-		return runScenario(seed, getTraceOutput(), drawShape, func(c *cluster) {
-			c.loadObjects(smallObjectSize)
-			load, faults := c.startWorkload(4*time.Second), c.startFaults(16*time.Second)
-			observeStep := c.observeStep
-			c.observeStep = func(reached step, h *host) {
-				observeStep(reached, h)
-				if reached == stepCommitSent && c.DrawChance(0.3) {
-					c.Schedule(0, func() { faults.corruptHandoffs(h) })
-				}
-			}
-			c.RunFor(30 * time.Second)
-			faults.stopFaults()
-			load.stopWorkload()
-			c.checkConvergence()
-		})
-	})
+	runSeeds(t, func(seed uint64) Result { return runScenario(seed, getTraceOutput(), drawShape, runRescueScenario) })
+}
+
+func runRescueScenario(c *cluster) {
+	c.loadObjects(smallObjectSize)
+	load, faults := c.startWorkload(4*time.Second), c.startFaults(16*time.Second)
+	observeStep := c.observeStep
+	c.observeStep = func(reached step, h *host) {
+		observeStep(reached, h)
+		if reached == stepCommitSent && c.DrawChance(0.3) {
+			c.Schedule(0, func() { faults.corruptHandoffs(h) })
+		}
+	}
+	c.RunFor(30 * time.Second)
+	faults.stopFaults()
+	load.stopWorkload()
+	c.checkConvergence()
 }
 
 func (i *injector) corruptHandoffs(receiver *host) {
