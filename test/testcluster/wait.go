@@ -83,6 +83,14 @@ func (c *Cluster) WaitForFullStrength() {
 	})
 }
 
+// WaitForProtection waits until every document is in an established stripe.
+func (c *Cluster) WaitForProtection() {
+	c.t.Helper()
+	c.WaitForSurvey("parity protects every document", func(survey *admin.Survey) bool {
+		return survey.Status.GroupsWithoutMajority == 0 && survey.Status.ObjectCount > 0 && survey.Status.UnprotectedCount == 0
+	})
+}
+
 // WaitForHandoffs waits until the epoch of each named document has grown by at least count.
 func (c *Cluster) WaitForHandoffs(count uint64, names ...string) {
 	c.t.Helper()

@@ -14,7 +14,7 @@ import (
 
 func TestGatewayVerifiesAndReturnsCompositeChecksums(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true})
 	partDigest := sha256.Sum256([]byte("hello"))
 	compositeDigest := sha256.Sum256(slices.Concat(partDigest[:], partDigest[:]))
 	partChecksum, composite := base64.StdEncoding.EncodeToString(partDigest[:]), base64.StdEncoding.EncodeToString(compositeDigest[:])
@@ -44,7 +44,7 @@ func TestGatewayVerifiesAndReturnsCompositeChecksums(t *testing.T) {
 
 func TestGatewayConfirmsOrRefusesServerSideEncryption(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true})
 	const name = "X-Amz-Server-Side-Encryption"
 	gateway.RepeatRequest(http.MethodPut, "/bucket/key", "hello", name+": aws:kms").ExpectResult(t, http.StatusNotImplemented, "NotImplemented")
 	gateway.RepeatRequest(http.MethodPut, "/locked", "", "X-Amz-Bucket-Object-Lock-Enabled: true").ExpectResult(t, http.StatusNotImplemented, "NotImplemented")
@@ -59,7 +59,7 @@ func TestGatewayConfirmsOrRefusesServerSideEncryption(t *testing.T) {
 
 func TestGatewayVerifiesAChecksumInTheQuery(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true})
 	const path = "/bucket/key?x-amz-checksum-crc32=NhCmhg%3D%3D"
 	gateway.RepeatRequest(http.MethodPut, path, "jello").ExpectResult(t, http.StatusBadRequest, "BadDigest")
 	gateway.RepeatRequest(http.MethodPut, path, "hello").ExpectResult(t, http.StatusOK, "")

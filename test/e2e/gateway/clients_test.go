@@ -51,7 +51,7 @@ func expectPresignedDownload(t *testing.T, gateway *harness.S3Gateway, url, expe
 func TestGatewayWithRclone(t *testing.T) {
 	t.Parallel()
 	rclone := harness.FindTool(t, "rclone")
-	cluster := testcluster.Start(t, testcluster.Options{Weight: s3ClientWeight})
+	cluster := testcluster.Start(t, testcluster.Options{Parity: true, Weight: s3ClientWeight})
 	gateway := harness.StartGateway(t, cluster.GetClientProfilePath())
 	options := []string{
 		"--config", gateway.WriteConfig("rclone"), "--retries", "1", "--low-level-retries", "1",
@@ -92,7 +92,7 @@ func TestGatewayWithRclone(t *testing.T) {
 func TestGatewayWithAWSCLI(t *testing.T) {
 	t.Parallel()
 	aws := harness.FindTool(t, "aws")
-	cluster := testcluster.Start(t, testcluster.Options{Weight: s3ClientWeight})
+	cluster := testcluster.Start(t, testcluster.Options{Parity: true, Weight: s3ClientWeight})
 	gateway := harness.StartGateway(t, cluster.GetClientProfilePath())
 	environment := []string{"AWS_CONFIG_FILE=" + gateway.WriteConfig("aws"), "AWS_PROFILE=custody", "AWS_MAX_ATTEMPTS=1"}
 	runAWS := func(arguments ...string) string {
@@ -133,7 +133,7 @@ func TestGatewayWithBoto3(t *testing.T) {
 	for scheme, arguments := range map[string][]string{"http": nil, "https": {"--tls-cert", certificatePath, "--tls-key", keyPath}} {
 		t.Run(scheme, func(t *testing.T) {
 			t.Parallel()
-			cluster := testcluster.Start(t, testcluster.Options{Weight: s3ClientWeight})
+			cluster := testcluster.Start(t, testcluster.Options{Parity: true, Weight: s3ClientWeight})
 			gateway := harness.StartGateway(t, cluster.GetClientProfilePath(), arguments...)
 			environment := []string{"AWS_CA_BUNDLE=" + certificatePath, "SSL_CERT_FILE=" + certificatePath, "AWS_MAX_ATTEMPTS=1"}
 			gateway.RunTool(environment, "sh", "-c", `. "$0" && exec "$1" testdata/gateway_boto3.py`, gateway.WriteConfig("env"), python)

@@ -19,7 +19,7 @@ const helloCompletion = "<CompleteMultipartUpload><Part><PartNumber>1</PartNumbe
 // TestGatewayIgnoresNoPartOfARequest covers the request fields that gofakes3 would drop silently.
 func TestGatewayIgnoresNoPartOfARequest(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true})
 	storeHello := func(t *testing.T, path string, headers ...string) {
 		t.Helper()
 		gateway.RepeatRequest(http.MethodPut, path, "hello", headers...).ExpectResult(t, http.StatusOK, "")
@@ -79,7 +79,7 @@ func TestGatewayIgnoresNoPartOfARequest(t *testing.T) {
 
 func TestGatewayComparesWholeETags(t *testing.T) {
 	t.Parallel()
-	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{})
+	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true})
 	writer := cluster.OpenClient(cluster.GetClientProfilePath(), client.Options{})
 	for etag, otherETag := range map[string]string{"draft": "5d41402abc4b2a76b9719d911017c592", "0123-2": "0123-3"} {
 		_, err := writer.Put(t.Context(), "bucket/key", strings.NewReader("hello"), client.PutOptions{CustomETag: etag})
@@ -102,7 +102,7 @@ func TestGatewayComparesWholeETags(t *testing.T) {
 
 func TestGatewayAnswersOverlappingAttemptsOfACompletionAlike(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true})
 	uploadPath := gateway.CreateUpload("/bucket/key")
 	gateway.SendRequest(http.MethodPut, uploadPath+"&partNumber=1", "hello").ExpectResult(t, http.StatusOK, "")
 	responses := make([]harness.S3Response, 8)

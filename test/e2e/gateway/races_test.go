@@ -66,7 +66,7 @@ func TestGatewayAppliesEitherTheAbortOrTheCompletion(t *testing.T) {
 
 func TestGatewayRefusesNoRetryOfAnAppliedWrite(t *testing.T) {
 	t.Parallel()
-	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{PausesRotation: true})
+	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, PausesRotation: true})
 	other := harness.StartGateway(t, cluster.GetClientProfilePath(), "--timeout", "3s")
 	gateway.StoreObject(t, "/bucket/key", "hello")
 	headers := []string{"If-Match: " + helloETag, "Amz-Sdk-Invocation-Id: swap"}
@@ -81,7 +81,7 @@ func TestGatewayRefusesNoRetryOfAnAppliedWrite(t *testing.T) {
 
 func TestGatewayKeepsBotocoreWaitingForASlowWrite(t *testing.T) {
 	t.Parallel()
-	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true}, "--timeout", "2m")
+	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true}, "--timeout", "2m")
 	gateway.StoreObject(t, "/bucket/key", "first")
 	cluster.PausePeers(cluster.GetPeers()...)
 	interimStatuses := make(chan int, 16)
@@ -108,7 +108,7 @@ func TestGatewayKeepsBotocoreWaitingForASlowWrite(t *testing.T) {
 
 func TestGatewayFinishesTheDownloadOfAReplacedVersion(t *testing.T) {
 	t.Parallel()
-	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true, Weight: s3ClientWeight})
+	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true, Weight: s3ClientWeight})
 	first := strings.Repeat("a", unbufferedSize)
 	gateway.StoreObject(t, "/bucket/key", first)
 	response, err := gateway.OpenResponse(t.Context(), http.MethodGet, "/bucket/key", "")
@@ -121,7 +121,7 @@ func TestGatewayFinishesTheDownloadOfAReplacedVersion(t *testing.T) {
 
 func TestGatewayRefusesRcloneTheRestOfAnotherVersion(t *testing.T) {
 	t.Parallel()
-	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true, Weight: s3ClientWeight})
+	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true, Weight: s3ClientWeight})
 	expectRange := func(gateway *harness.S3Gateway, key string, expectedStatus int, headers ...string) {
 		t.Helper()
 		if response := gateway.RepeatRequest(http.MethodGet, "/bucket/"+key, "", append(headers, "Range: bytes=3-")...); response.Status != expectedStatus {
@@ -193,7 +193,7 @@ func startInterruptingProxy(t *testing.T, gateway *harness.S3Gateway, size int64
 // startReplacedDownload returns a proxy at which the download of bucket/key meets an overwrite and a restart of the gateway.
 func startReplacedDownload(t *testing.T, first, second string) *harness.S3Gateway {
 	t.Helper()
-	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	restarted := harness.StartGateway(t, cluster.GetClientProfilePath())
 	gateway.StoreObject(t, "/bucket/key", first)
 	return startInterruptingProxy(t, gateway, int64(len(first)), func() *harness.S3Gateway {
@@ -239,7 +239,7 @@ func TestBoto3JoinsNoVersionsAfterAGatewayRestart(t *testing.T) {
 
 func TestGatewayRefusesARepeatedTransferAnotherVersion(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	const transferAgent, plainAgent = "User-Agent: Boto3/1.43.0 m/Z,G,b cfg/retry-mode#legacy", "User-Agent: Boto3/1.43.0 m/Z,AG,b"
 	for _, request := range []string{"HEAD /bucket/key", "GET /bucket"} {
 		method, path, _ := strings.Cut(request, " ")
@@ -258,7 +258,7 @@ func TestGatewayRefusesARepeatedTransferAnotherVersion(t *testing.T) {
 func TestRcloneOverwritesNothingAfterALookupThatTheGatewayMissed(t *testing.T) {
 	t.Parallel()
 	rclone, source := harness.FindTool(t, "rclone"), t.TempDir()
-	cluster, _ := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	cluster, _ := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	documents := testcluster.Documents{"bucket/small": []byte("hello"), "bucket/multipart": []byte("hello")}
 	cluster.PutDocuments(documents)
 	harness.WriteFileTree(t, source, testcluster.Documents{"bucket/small": []byte("draft"), "bucket/multipart": make([]byte, 2048)})
@@ -320,7 +320,7 @@ func TestNewGatewayLetsRcloneDestroyOnlyWhatItHasLookedUp(t *testing.T) {
 func TestRcloneOverwritesWithoutALookupOnANewGateway(t *testing.T) {
 	t.Parallel()
 	rclone, source := harness.FindTool(t, "rclone"), t.TempDir()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	harness.WriteFileTree(t, source, testcluster.Documents{"key": []byte("draft")})
 	testassert.RequireNoError(t, os.Chtimes(filepath.Join(source, "key"), time.Time{}, time.Now().Add(-time.Hour)))
 	for path, arguments := range map[string]string{
@@ -336,7 +336,7 @@ func TestRcloneOverwritesWithoutALookupOnANewGateway(t *testing.T) {
 
 func TestFailedListingRefusesAnOverwriteUntilTheNextListing(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	gateway.StoreObject(t, "/bucket/key", "hello")
 	gateway.SendRequest(http.MethodGet, "/bucket?max-keys=-1", "", rcloneUserAgent).ExpectResult(t, http.StatusBadRequest, "InvalidArgument")
 	gateway.RepeatRequest(http.MethodPut, "/bucket/key", "draft", rcloneUserAgent).ExpectResult(t, http.StatusConflict, "OperationAborted")
@@ -346,7 +346,7 @@ func TestFailedListingRefusesAnOverwriteUntilTheNextListing(t *testing.T) {
 
 func TestKnownIssueConcurrentTransferIsRefusedAfterAnOverwrite(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	const transferAgent = "User-Agent: Boto3/1.43.0 m/G"
 	gateway.StoreObject(t, "/bucket/key", "hello")
 	for range 2 {
@@ -366,7 +366,7 @@ func TestKnownIssueConcurrentTransferIsRefusedAfterAnOverwrite(t *testing.T) {
 
 func TestRestoredContentsAdmitNoRetryOfADownload(t *testing.T) {
 	t.Parallel()
-	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	for _, retryHeaders := range [][]string{{"User-Agent: Boto3/1.43.0 m/G"}, {rcloneUserAgent, "Range: bytes=3-"}} {
 		for _, secondAge := range []time.Duration{0, 2 * time.Hour} {
 			storeAndDownload := func(contents string, age time.Duration) {
@@ -384,7 +384,7 @@ func TestRestoredContentsAdmitNoRetryOfADownload(t *testing.T) {
 
 func TestDescriptionOutlastsAStalePageAndAnIdenticalStore(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	const listingPath = "/bucket?list-type=2&max-keys=1"
 	gateway.StoreObject(t, "/bucket/a", "hello")
 	gateway.StoreObject(t, "/bucket/key", "first")
@@ -399,7 +399,7 @@ func TestDescriptionOutlastsAStalePageAndAnIdenticalStore(t *testing.T) {
 // With --copy-dest, rclone uploads a file whose copy was refused.
 func TestRefusedCopyAdmitsNoUpload(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	gateway.StoreObject(t, "/bucket/key", "hello")
 	gateway.StoreObject(t, "/bucket/source", "draft")
 	gateway.RepeatRequest(http.MethodPut, "/bucket/key", "", rcloneUserAgent, "X-Amz-Copy-Source: bucket/source").ExpectResult(t, http.StatusConflict, "OperationAborted")
@@ -410,7 +410,7 @@ func TestRefusedCopyAdmitsNoUpload(t *testing.T) {
 func TestKnownIssueNewGatewayRefusesAnUploadWithoutALookup(t *testing.T) {
 	t.Parallel()
 	modificationTime := fmt.Sprint("X-Amz-Meta-Mtime: ", time.Now().Add(-time.Hour).Unix())
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	gateway.StoreObject(t, "/bucket/key", "hello")
 	var violation error
 	if status := gateway.RepeatRequest(http.MethodPut, "/bucket/key", "draft", rcloneUserAgent, modificationTime).Status; status != http.StatusOK {
@@ -421,7 +421,7 @@ func TestKnownIssueNewGatewayRefusesAnUploadWithoutALookup(t *testing.T) {
 
 func TestDownloadCountsAsALookupBeforeItEnds(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true, Weight: s3ClientWeight})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true, Weight: s3ClientWeight})
 	gateway.StoreObject(t, "/bucket/key", strings.Repeat("a", unbufferedSize))
 	response, err := gateway.OpenResponse(t.Context(), http.MethodGet, "/bucket/key", "", rcloneUserAgent)
 	testassert.RequireNoError(t, err)
@@ -431,7 +431,7 @@ func TestDownloadCountsAsALookupBeforeItEnds(t *testing.T) {
 
 func TestEarlierLookupAdmitsNoRetryOfATransfer(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	const plainAgent, transferAgent = "User-Agent: Boto3/1.43.0", "User-Agent: Boto3/1.43.0 m/G"
 	for _, sendLookup := range []func(){
 		func() { gateway.ListPage(t, "/bucket", plainAgent) },
@@ -450,7 +450,7 @@ func TestEarlierLookupAdmitsNoRetryOfATransfer(t *testing.T) {
 // The time of a version is its writer's, and a client can resume after any delay.
 func TestVersionWithAnOldTimeAdmitsNoRetryOfADownload(t *testing.T) {
 	t.Parallel()
-	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	options := client.PutOptions{ModifiedAt: time.Now().Add(-2 * time.Hour)}
 	for _, retryHeaders := range [][]string{{"User-Agent: Boto3/1.43.0 m/G"}, {rcloneUserAgent, "Range: bytes=3-"}} {
 		testassert.RequireValue(harness.PutText(t.Context(), cluster.Client, "bucket/key", "first", options))
@@ -467,7 +467,7 @@ func TestVersionWithAnOldTimeAdmitsNoRetryOfADownload(t *testing.T) {
 
 func TestS3fsGetsNoRangeOfAnotherVersion(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	expectRanges := func(status int, code string) {
 		t.Helper()
 		for _, header := range []string{"Range: bytes=0-2", "Range: bytes=3-4"} {
@@ -487,7 +487,7 @@ func TestS3fsGetsNoRangeOfAnotherVersion(t *testing.T) {
 
 func TestResticInitAddsNoKeyAfterAFailedLookup(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	const resticAgent = "User-Agent: MinIO (linux; amd64) minio-go/v7.0.46"
 	keyPath := "/bucket/keys/" + strings.Repeat("0", 64)
 	gateway.StoreObject(t, "/bucket/config", "hello")
@@ -499,7 +499,7 @@ func TestResticInitAddsNoKeyAfterAFailedLookup(t *testing.T) {
 
 func TestS3fsKeepsTheVersionThatItFirstReadsFromANewGateway(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	const source = "X-Amz-Copy-Source: bucket/key"
 	gateway.StoreObject(t, "/bucket/key", "first")
 	gateway.RepeatRequest(http.MethodGet, "/bucket/key", "", s3fsUserAgent).ExpectBody(t, "first")

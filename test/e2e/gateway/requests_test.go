@@ -19,7 +19,7 @@ const helloETag = `"5d41402abc4b2a76b9719d911017c592"`
 
 func TestGatewayKeepsETagAndTimeAcrossHandoffs(t *testing.T) {
 	t.Parallel()
-	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{})
+	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true})
 	if etag := gateway.SendRequest(http.MethodPut, "/bucket/key", "hello").Header.Get("ETag"); etag != helloETag {
 		t.Fatalf("PUT returned the ETag %s, expected %s", etag, helloETag)
 	}
@@ -42,7 +42,7 @@ func TestGatewayKeepsETagAndTimeAcrossHandoffs(t *testing.T) {
 
 func TestGatewayStoresNothingFromAnInvalidBody(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true})
 	uploadPath := gateway.CreateUpload("/bucket/key")
 	getTrailerHeaders := func(decodedSize int) []string {
 		return []string{
@@ -133,7 +133,7 @@ func TestGatewayDistinguishesRefusalFromUnknownOutcome(t *testing.T) {
 
 func TestGatewayWithReaderProfileCannotWrite(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Parity: true})
 	cluster.PutDocuments(testcluster.Documents{"bucket/key": []byte("hello")})
 	profilePath := filepath.Join(t.TempDir(), "reader.toml")
 	cluster.RunCommand("invite", "--role", "reader", "--out", profilePath).ExpectExitCode(0)

@@ -61,7 +61,7 @@ func TestGatewayRefusesADeleteThatItsPlaceholderCaused(t *testing.T) {
 
 func TestGatewayLetsS3fsTakeNoStoredFileForAbsent(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1})
 	gateway.StoreObject(t, "/bucket/log", "hello")
 	for _, suffix := range []string{"/", "_$folder$"} {
 		gateway.RepeatRequest(http.MethodHead, "/bucket/log"+suffix, "", s3fsUserAgent).ExpectResult(t, http.StatusConflict, "")
@@ -78,7 +78,7 @@ func TestGatewayLetsS3fsTakeNoStoredFileForAbsent(t *testing.T) {
 // After a 404 for this key, s3fs would take a failed listing for the absence of the directory.
 func TestGatewayLetsS3fsTakeNoDirectoryForAbsent(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1})
 	gateway.StoreObject(t, "/bucket/scans/inner/key", "hello")
 	gateway.RepeatRequest(http.MethodHead, "/bucket/scans_$folder$", "", s3fsUserAgent).ExpectResult(t, http.StatusConflict, "")
 	gateway.RepeatRequest(http.MethodHead, "/bucket/scans_$folder$", "").ExpectResult(t, http.StatusNotFound, "")
@@ -115,7 +115,7 @@ func TestKnownIssueS3fsMountGathersTheWholeBucket(t *testing.T) {
 
 func TestKnownIssueS3fsCannotOpenADirectoryWithTheNameOfAFile(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1})
 	gateway.StoreObject(t, "/bucket/log", "hello")
 	gateway.StoreObject(t, "/bucket/log/annex", "hello")
 	var violation error
@@ -128,14 +128,14 @@ func TestKnownIssueS3fsCannotOpenADirectoryWithTheNameOfAFile(t *testing.T) {
 // s3fs checks that the destination of a rename is no directory with entries.
 func TestGatewayLetsS3fsRenameOntoAFile(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1})
 	gateway.StoreObject(t, "/bucket/log", "hello")
 	gateway.RepeatRequest(http.MethodGet, "/bucket?delimiter=%2F&max-keys=2&prefix=log%2F", "", s3fsUserAgent).ExpectResult(t, http.StatusOK, "")
 }
 
 func TestGatewayLetsS3fsZeroNoDocument(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	const zeros = "\x00\x00\x00\x00\x00"
 	gateway.StoreObject(t, "/bucket/log", "hello")
 	for _, contents := range []string{zeros[:2], zeros, zeros + zeros, zeros + "line"} {
@@ -158,7 +158,7 @@ func TestGatewayLetsS3fsZeroNoDocument(t *testing.T) {
 
 func TestGatewayPagesPastAKeyInTheFormOfAMarker(t *testing.T) {
 	t.Parallel()
-	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1})
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1})
 	similarKey := "a-custody-page-" + strings.Repeat("A", 26)
 	keys := []string{similarKey, fmt.Sprintf("%s-%08x", similarKey, crc32.ChecksumIEEE([]byte(similarKey))), "b"}
 	for _, key := range keys {
@@ -182,7 +182,7 @@ func TestGatewayPagesPastAKeyInTheFormOfAMarker(t *testing.T) {
 
 func TestGatewayListsAPrefixWithAControlCharacter(t *testing.T) {
 	t.Parallel()
-	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1})
+	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1})
 	testassert.RequireValue(harness.PutText(t.Context(), cluster.Client, "bucket/a\x01b", "hello", client.PutOptions{}))
 	for _, listType := range []string{"", "&list-type=2"} {
 		body := gateway.RepeatRequest(http.MethodGet, "/bucket?encoding-type=url&prefix=a%01"+listType, "").ExpectResult(t, http.StatusOK, "").Body
@@ -234,7 +234,7 @@ func TestGatewayListsNoUnreadableLockOfRestic(t *testing.T) {
 
 func TestGatewayQueuesTheRangesThatASlowHolderRefuses(t *testing.T) {
 	t.Parallel()
-	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, GroupCount: 1, PausesRotation: true})
 	const rangeCount, rangeSize = 6, 256 << 10
 	gateway.StoreObject(t, "/bucket/key", strings.Repeat("a", rangeCount*rangeSize))
 	harness.RestartWithArguments(cluster, cluster.GetHolder("bucket/key"), "--max-upload", "2Mbit/s")

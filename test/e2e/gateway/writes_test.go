@@ -15,7 +15,7 @@ import (
 
 func TestGatewayAndTokensReportWhatWasStored(t *testing.T) {
 	t.Parallel()
-	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{PausesRotation: true})
+	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{Parity: true, PausesRotation: true})
 	putObject := func(t *testing.T, path, body string, headers ...string) {
 		t.Helper()
 		gateway.RepeatRequest(http.MethodPut, path, body, headers...).ExpectResult(t, http.StatusOK, "")

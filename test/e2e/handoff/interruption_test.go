@@ -29,22 +29,32 @@ const (
 
 const interruptedName = "interrupted/document"
 
-// interruption is an archive of one group and one document, with three witnesses and three other peers.
+// interruption is an archive of one group and one document, with three witnesses and three other peers, or the four that parity needs.
 // It stops one operation at a breakpoint while readers run.
 type interruption struct {
 	*testcluster.Cluster
-	t         *testing.T
-	recorder  *history.Recorder
-	stopReads func()
-	parties   map[party]*testcluster.Peer
+	t          *testing.T
+	recorder   *history.Recorder
+	stopReads  func()
+	usesParity bool
+	parties    map[party]*testcluster.Peer
 }
 
+// startInterruption has no parity, for the tests whose premise is a single copy.
 func startInterruption(t *testing.T) *interruption {
-	c := testcluster.Start(t, testcluster.Options{
-		PeerCount: 6, GroupCount: 1, Epoch: time.Second, PausesRotation: true, UsesProxy: true, UsesBreakpoints: true,
-	})
-	i := &interruption{Cluster: c, t: t, recorder: history.NewRecorder()}
+	return startInterruptionWith(t, testcluster.Options{PeerCount: 6})
+}
+
+func startInterruptionWith(t *testing.T, options testcluster.Options) *interruption {
+	options.GroupCount, options.Epoch, options.PausesRotation, options.UsesProxy, options.UsesBreakpoints = 1, time.Second, true, true, true
+	c := testcluster.Start(t, options)
+	i := &interruption{Cluster: c, t: t, recorder: history.NewRecorder(), usesParity: options.Parity}
 	testassert.RequireNoError(t, i.recorder.Put(t.Context(), c.Client, interruptedName, makeValue("first")))
+	if i.usesParity {
+		// A breakpoint stops any transfer, so parity must not rotate before the document does.
+		c.RunCommand("settings", "set", "parity_epoch=1h").ExpectExitCode(0)
+		c.WaitForProtection()
+	}
 	c.WaitForSingleCopies(1)
 	i.parties = map[party]*testcluster.Peer{partyHolder: c.GetHolder(interruptedName), partyLeader: c.GetLeader(0)}
 	witnesses := c.GetWitnesses(0)
@@ -99,6 +109,9 @@ func (i *interruption) expectRecovery() {
 	i.ResumeRotation()
 	if objectCount > 0 {
 		i.WaitForHandoffs(1, interruptedName)
+		if i.usesParity {
+			i.WaitForProtection()
+		}
 	}
 	waitForAnswer(i.Cluster, i.recorder, interruptedName)
 	i.stopReads()
@@ -113,7 +126,7 @@ func runMatrix(t *testing.T, steps []breakpoint.Step, parties []party, test func
 			for _, fault := range peerFaults {
 				t.Run(fmt.Sprintf("%s/%s/%s", step, target, fault.name), func(t *testing.T) {
 					t.Parallel()
-					test(startInterruption(t), step, target, fault)
+					test(startInterruptionWith(t, testcluster.Options{Parity: true, PeerCount: 7}), step, target, fault)
 				})
 			}
 		}

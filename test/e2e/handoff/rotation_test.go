@@ -35,7 +35,7 @@ func TestRotationSurvivesRandomKills(t *testing.T) {
 	t.Parallel()
 	const epochCount, documentSize, hotCount = 10, 4096, 16
 	c := testcluster.Start(t, testcluster.Options{
-		PeerCount: *rotationPeerCount, GroupCount: *rotationPeerCount, WitnessCount: 5, Epoch: *rotationEpoch, Weight: 3 * *rotationPeerCount,
+		Parity: true, PeerCount: *rotationPeerCount, GroupCount: *rotationPeerCount, WitnessCount: 5, Epoch: *rotationEpoch, Weight: 3 * *rotationPeerCount,
 	})
 	documents := testcluster.GenerateDocuments(plaintextMarker+"/cold-"+plaintextMarker, *rotationObjectCount, documentSize)
 	c.PutDocuments(documents)
@@ -60,6 +60,7 @@ func TestRotationSurvivesRandomKills(t *testing.T) {
 		c.WaitUntil("a put is acknowledged", func(ctx context.Context) error { return recorder.Put(ctx, c.Client, name, plaintextMarker) })
 	}
 	testassert.RequireNoError(t, recorder.Check())
+	c.WaitForProtection()
 	c.WaitForSingleCopies(len(documents) + hotCount)
 	expectInspectMatchesListing(t, c, len(documents)+hotCount)
 	c.RunCommand("audit").ExpectExitCode(0)
@@ -152,8 +153,10 @@ func expectInspectMatchesListing(t *testing.T, c *testcluster.Cluster, expectedC
 	}
 	for _, peer := range c.GetPeers() {
 		for _, row := range testcluster.ParseJSONLines[copyRow](c.RunCommand("inspect", "--json", "--data-dir", peer.DataDirectory).ExpectExitCode(0)) {
-			row.Holder = peer.ID
-			inspected[row]++
+			if !row.Object.IsParity() { // "ls" omits parity, which WaitForSingleCopies compares with its records.
+				row.Holder = peer.ID
+				inspected[row]++
+			}
 		}
 	}
 	if len(listed) != expectedCount || !maps.Equal(listed, inspected) {
@@ -185,9 +188,15 @@ func expectNoPlaintext(t *testing.T, c *testcluster.Cluster, minSize int64) {
 
 func TestDangerWaitLeavesNoCopy(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{PeerCount: 9, WitnessCount: 5, Epoch: time.Hour})
+	c := testcluster.Start(t, testcluster.Options{Parity: true, PeerCount: 9, WitnessCount: 5, Epoch: time.Hour})
 	documents := testcluster.GenerateDocuments("danger", 1000, 4096)
 	c.PutDocuments(documents)
+	waiter := c.Client.NewProtectionWaiter() // At this epoch, the leaders would otherwise wait a minute for further stores.
+	for name := range documents {
+		waiter.Add(c.StatDocument(name).Info)
+	}
+	testassert.RequireValue(waiter.Wait(t.Context()))
+	c.WaitForProtection()
 	peer := c.GetHolder("danger/0")
 
 	c.RunCommand("danger", "--wait", "--data-dir", peer.DataDirectory).ExpectExitCode(0)

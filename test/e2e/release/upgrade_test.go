@@ -111,8 +111,41 @@ func TestFinalizeBesideLateUpgraders(t *testing.T) {
 
 	restartWithBinary(c, "", late[0])
 	harness.WaitForListedPeer(c, late[0], "the late upgrader holds documents again", func(row admin.Peer) bool { return row.IsAccepting && row.ObjectCount > 0 })
+	c.WaitForProtection() // That peer is the fourth beside the witnesses, which parity needs.
 	c.ExpectDocuments(documents)
 	c.PauseRotation()
+	c.WaitForSingleCopies(len(documents))
+}
+
+// The pause keeps some documents on a peer that cannot decode a request for their columns.
+func TestParityStartsBesideAHolderOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	c, _ := startPreviousArchive(t, 9)
+	c.PauseRotation()
+	documents := testcluster.GenerateDocuments("papers", 60, 1000)
+	c.PutDocuments(documents)
+	late := c.GetHolder("papers/0")
+	restartWithBinary(c, "", slices.DeleteFunc(c.GetPeers(), func(peer *testcluster.Peer) bool { return peer == late })...)
+	c.RunCommand("upgrade", "finalize").ExpectExitCode(0)
+	c.WaitUntil("parity protects the documents of the upgraded peers", func(ctx context.Context) error {
+		for record, err := range c.Client.List(ctx, client.ListOptions{RecordsOnly: true}) {
+			if err != nil {
+				return err
+			}
+			if record.IsProtected != (record.Holder != late.ID) {
+				return fmt.Errorf("%s on peer %s has IsProtected %t; the late peer is %s", record.Name, record.Holder, record.IsProtected, late.ID)
+			}
+		}
+		return nil
+	})
+	for _, peer := range c.GetPeers() {
+		if strings.Contains(readLog(peer), "has enough sources") {
+			t.Errorf("peer %d has failed a derivation for lack of sources", peer.Index)
+		}
+	}
+	c.ResumeRotation()
+	c.WaitForProtection()
+	c.ExpectDocuments(documents)
 	c.WaitForSingleCopies(len(documents))
 }
 
@@ -133,6 +166,7 @@ func TestDowngradedWitnessIsRefusedOnlyAfterTheRaise(t *testing.T) {
 	c.RunCommand("upgrade", "finalize").ExpectExitCode(0)
 	documents["papers/after"] = []byte("after the raise")
 	c.PutDocuments(documents)
+	c.WaitForProtection()
 	witness = c.GetLeader(0)
 	expectRefusal(t, witness, binaryPath)
 	c.ExpectDocuments(testcluster.Documents{"papers/after": documents["papers/after"]})
