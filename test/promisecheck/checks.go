@@ -22,6 +22,7 @@ var checks = []check{
 	{"P2 one holder per epoch", checkUniqueHolders},
 	{"P2 a former holder does not serve", checkFormerHolders},
 	{"P3 exactly one copy at the end", applyToFinalStates(checkSingleCopies)},
+	{"P3 exactly one copy of each parity object", applyToFinalStates(checkSingleParityCopies)},
 	{"P3 every object is readable at the end", applyToFinalStates(checkFinalReads)},
 	{"P5 rotation", checkRotation},
 	{"lost copies are listed", applyToFinalStates(checkStrandedList)},
@@ -220,11 +221,12 @@ func findLostNames(history *record, final *finalState) map[string]bool {
 	return names
 }
 
+// checkStrandedList also requires the rebuild of each decodable document, because "ls --stranded" omits those.
 func checkStrandedList(history *record, final *finalState) []string {
 	var violations violationList
 	lostNames, listed := findLostNames(history, final), collectSet(final.StrandedNames)
 	for name := range lostNames {
-		violations.addIf(!listed[name], "ls --stranded omits %s, whose copy is lost", name)
+		violations.addIf(!listed[name], "ls --stranded omits %s, whose copy is lost and was not rebuilt", name)
 	}
 	for name := range listed {
 		violations.addIf(!lostNames[name], "ls --stranded lists %s, whose copy is not lost", name)
@@ -388,6 +390,7 @@ func checkCoverage(history *record) []string {
 	}
 	violations.addIf(!slices.ContainsFunc(history.Damages, func(entry diskDamage) bool { return entry.IsolatedCopyCount > 0 }), "no isolated peer had a copy")
 	violations.addIf(!slices.Contains(history.MassLoss.StaleClientOutcomes, outcomeOK), "no operation of a client with an old cache succeeded")
+	violations.addIf(len(history.FinalStates) > 0 && history.FinalStates[0].Parity.RecordCount == 0, "the first final state has no parity")
 	for index, final := range history.FinalStates {
 		counts[fmt.Sprint("read in final state ", index)] = len(final.Reads)
 	}

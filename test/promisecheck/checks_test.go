@@ -71,6 +71,8 @@ func TestLinearizabilityJudgesHistories(t *testing.T) {
 	}
 }
 
+var parityCopies = []diskCopy{{Peer: 2, Object: protocol.NewParityID(0, 1, 1, 0), Transfer: 40}}
+
 // newValidRecord has one intact object, one that peer 3 lost, and a group 1 that is closed from time 100 to 200.
 func newValidRecord() *record {
 	origin := time.Unix(1e9, 0)
@@ -125,6 +127,9 @@ func newValidRecord() *record {
 			},
 		})
 	}
+	for _, final := range history.FinalStates {
+		final.Parity = compareParity(parityCopies, parityCopies)
+	}
 	history.Operations = append(history.Operations, operation{interval: interval{140, 150}, Kind: kindGet, Group: 1, Outcome: outcomeRefused})
 	history.Operations[3].Cached, history.Operations[3].NoWait = &cachedDocument{Version: 2}, true
 	notModified := history.Operations[3]
@@ -158,6 +163,14 @@ func TestEachCheckFailsOnAnAlteredRecord(t *testing.T) {
 			func(r *record) { r.Events[1].Holder = 4 },
 			func(r *record) { r.Operations[2].Custody.Transfer++ },
 			func(r *record) { r.Operations[1].Custody.Epoch++ },
+		},
+		"P3 exactly one copy of each parity object": {
+			func(r *record) { r.FinalStates[1].Parity = compareParity(parityCopies, nil) },
+			func(r *record) { r.FinalStates[1].Parity = compareParity(nil, parityCopies) },
+			func(r *record) {
+				r.FinalStates[1].Parity = compareParity(parityCopies, slices.Repeat(parityCopies, 2))
+				r.FinalStates[1].Parity.retainMismatchesOf(new(compareParity(nil, parityCopies)))
+			},
 		},
 		"P2 a former holder does not serve": {func(r *record) { r.Probes[0].WasServed = true }},
 		"P3 exactly one copy at the end": {
@@ -265,6 +278,7 @@ func TestEachCheckFailsOnAnAlteredRecord(t *testing.T) {
 			func(r *record) { r.Operations[7].IsNotModified = false },
 			func(r *record) { r.Operations[4].Outcome = outcomeRefused },
 			func(r *record) { r.Probes = nil },
+			func(r *record) { r.FinalStates[0].Parity.RecordCount = 0 },
 			func(r *record) { r.Orders = nil },
 			func(r *record) { r.Rescues = nil },
 			func(r *record) { r.Damages[0].IsolatedCopyCount = 0 },

@@ -34,7 +34,8 @@ func (e *experiment) runDamagePhase(ctx context.Context, workers []*worker) erro
 		return err
 	}
 	e.printProgress("a peer with destroyed copies has emptied its disk")
-	if err := e.rescueCorruptCopies(ctx); err != nil {
+	// Parity would rebuild the corrupt copies before their former holder returns.
+	if err := e.runWithoutParity(ctx, e.rescueCorruptCopies); err != nil {
 		return err
 	}
 	e.printProgress("a former holder has returned with the last intact copies")

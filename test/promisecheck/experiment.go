@@ -16,6 +16,7 @@ import (
 
 	"custody/client"
 	"custody/internal/bench/testbed"
+	"custody/internal/operator/admin"
 )
 
 const (
@@ -71,7 +72,7 @@ func runExperiment(ctx context.Context, settings options, directory string, outp
 	}
 	var err error
 	e.archive, err = testbed.Create(ctx, testbed.Config{
-		Binary: e.binary, Directory: filepath.Join(directory, "archive"), Epoch: e.epoch,
+		Binary: e.binary, Directory: filepath.Join(directory, "archive"), Epoch: e.epoch, Parity: admin.ParityOn,
 		PeerCount: e.peerCount, GroupCount: e.peerCount / peersPerGroup, WitnessCount: witnessCount,
 		UsesProxy: !e.usesPacketFilter, UsesPacketFilter: e.usesPacketFilter, Homes: e.homes,
 	})
@@ -343,13 +344,20 @@ func (e *experiment) readDocuments(ctx context.Context, names []string) (reads [
 
 // waitForAgreement reads the records, the disks and the kept copies of rebuiltGroups until they agree or the grace period ends.
 func (e *experiment) waitForAgreement(ctx context.Context, rebuiltGroups []client.GroupID) diskScan {
+	var parity *parityComparison // Of all complete scans so far.
 	for deadline := time.Now().Add(rotationGracePeriod); ; sleepFor(ctx, listingPause) {
 		scan, err := e.readRecordsAndDisks(ctx, rebuiltGroups)
-		if err == nil && len(checkScannedCopies(e.history, &scan))+len(checkStrandedList(e.history, &finalState{diskScan: scan})) == 0 {
+		if err == nil {
+			scan.Parity.retainMismatchesOf(parity)
+			parity = &scan.Parity
+		}
+		final := &finalState{diskScan: scan}
+		violations := slices.Concat(checkScannedCopies(e.history, &scan), checkSingleParityCopies(e.history, final), checkStrandedList(e.history, final))
+		if err == nil && len(violations) == 0 {
 			e.printProgress("disks and records agree, with %d kept copies", len(scan.KeptCopies))
 			return scan
 		} else if time.Now().After(deadline) || ctx.Err() != nil {
-			e.printProgress("disks and records disagree; error of the last scan: %v", err)
+			e.printProgress("disks and records disagree: %q; error of the last scan: %v", violations[:min(len(violations), maxPrintedViolationCount)], err)
 			return scan
 		}
 	}
@@ -368,11 +376,19 @@ func (e *experiment) readRecordsAndDisks(ctx context.Context, rebuiltGroups []cl
 		}
 		err = errors.Join(err, listErr)
 	}
-	err = errors.Join(err, strandedErr, visitPeers(e.archive.GetPeers(), func(peer *testbed.Peer) error {
+	var parityCopies []diskCopy
+	parityRecords, parityErr := e.listParityRecords(ctx)
+	err = errors.Join(err, strandedErr, parityErr, visitPeers(e.archive.GetPeers(), func(peer *testbed.Peer) error {
 		copies, err := e.inspectDisk(ctx, peer)
-		appendTo(e.history, &scan.Copies, copies...)
+		for _, found := range copies {
+			if found.Object.IsParity() {
+				appendTo(e.history, &parityCopies, found)
+			} else {
+				appendTo(e.history, &scan.Copies, found)
+			}
+		}
 		return err
 	}))
-	scan.ScannedAt = e.history.getNow()
+	scan.Parity, scan.ScannedAt = compareParity(parityRecords, parityCopies), e.history.getNow()
 	return scan, err
 }

@@ -171,12 +171,14 @@ type confirmedOrder struct {
 // recoveryRun is one invocation of "custody recover-group --json".
 type recoveryRun struct {
 	interval
-	Group         client.GroupID
-	ExitCode      int
-	IsInterrupted bool   // The checker killed it.
-	Generation    uint64 // Zero if it printed no report.
-	IsOpen        bool   `json:"is_open"`
-	Error         struct{ Code, Message string }
+	Group          client.GroupID
+	ExitCode       int
+	IsInterrupted  bool   // The checker killed it.
+	Generation     uint64 // Zero if it printed no report.
+	IsOpen         bool   `json:"is_open"`
+	IsFinished     bool   `json:"is_finished"`
+	DecodableCount int    `json:"decodable_count"`
+	Error          struct{ Code, Message string }
 }
 
 // groupLoss describes the destruction of one group's majority, and its recovery.
@@ -249,7 +251,8 @@ type finalState struct {
 type diskScan struct {
 	ScannedAt     time.Duration // When the scan ended.
 	Records       []custodyRecord
-	Copies        []diskCopy
+	Copies        []diskCopy // Of documents.
+	Parity        parityComparison
 	KeptCopies    []keptCopy
 	StrandedNames []string
 }

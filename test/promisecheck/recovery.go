@@ -275,7 +275,11 @@ func (e *experiment) recoverGroup(ctx context.Context, group client.GroupID) rec
 }
 
 // isFinal reports whether the group needs no further run.
-func (r recoveryRun) isFinal() bool { return r.ExitCode == 0 || r.Error.Code == "group_is_alive" }
+// The checker never consents to --accept-decoded: its only records without a copy are those of lost deletes, which must not return (E3).
+func (r recoveryRun) isFinal() bool {
+	awaitsConsent := r.ExitCode == 4 && r.IsOpen && r.IsFinished && r.DecodableCount > 0
+	return r.ExitCode == 0 || r.Error.Code == "group_is_alive" || awaitsConsent
+}
 
 func (r recoveryRun) describeRun() string {
 	return fmt.Sprintf("%s recover-group %d exited with %d, generation %d, open: %t %s", r.formatBounds(), r.Group, r.ExitCode, r.Generation, r.IsOpen, r.Error.Message)
