@@ -188,7 +188,7 @@ func expectNoPlaintext(t *testing.T, c *testcluster.Cluster, minSize int64) {
 
 func TestDangerWaitLeavesNoCopy(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Parity: true, PeerCount: 9, WitnessCount: 5, Epoch: time.Hour})
+	c := testcluster.Start(t, testcluster.Options{Parity: true, PeerCount: 11, WitnessCount: 5, Epoch: time.Hour})
 	documents := testcluster.GenerateDocuments("danger", 1000, 4096)
 	c.PutDocuments(documents)
 	waiter := c.Client.NewProtectionWaiter() // At this epoch, the leaders would otherwise wait a minute for further stores.
