@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: benchmarks/absence/compare.sh
-# Times the commands, rclone and the Go package alternately on two equal local archives, "up" and "away". In the second,
+# Times the commands, rclone and the Go package alternately on two equal local archives without parity, "up" and "away". In the second,
 # a tenth of the peers are listed as absent: half of them frozen, and half killed. It fails unless exactly their documents are refused.
 # Requires go, jq and rclone on PATH. Environment: PEER_COUNT (20), ROUND_COUNT (3), BASE_PORT (29100).
 set -euo pipefail
@@ -21,7 +21,7 @@ generate_input() {
 # create_archive DIRECTORY PORT starts a gateway on PORT and the peers on the following ports, and imports each input.
 create_archive() {
   seq -f '127.0.0.1:%g' $(($2 + 1)) $(($2 + peer_count)) >peers.txt
-  ./custody init --dir "$1" --peers peers.txt --groups 16 &>>setup.log
+  ./custody init --dir "$1" --peers peers.txt --groups 16 --parity off &>>setup.log
   export CUSTODY_PROFILE=$1/admin.toml
   ./custody host --dir "$1" --json >"$1/processes.json" 2>>setup.log &
   server_pids+=($!)

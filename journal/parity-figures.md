@@ -1,0 +1,37 @@
+# The first figures of parity on real processes
+
+## Method
+
+Each row is one run of `custody bench` on four cores of a 32-core guest whose load average was 50 to 690. Two or three runs shared those cores, and the commits changed between them.
+So the counts of lost and rebuilt documents hold, and the latencies and shares of answered reads are pessimistic. † marks an archive on a tmpfs, with the peers below the emulator's priority.
+
+Three choices in the scenarios:
+
+- **Reads are uniform.** With Zipf reads, the holders of a few documents decide the share that is answered.
+- **A raid spares each group's majority.** A lost group needs `recover`, and its loss says nothing about the code.
+- **The cost is compared within one run**, by switching parity off, in bytes a second. Bytes for each payload byte would hide any additional handoffs.
+
+| Commit | Flags | Result |
+|---|---|---|
+| `f468e489` | `--scenario raid --peers 100 --groups 4 --objects 40000 --epoch 30s --duration 60s` | None lost. All reads answered. 6,765 documents rebuilt 78 s after the revocation. |
+| `f468e489` | `--scenario parity-cost --peers 40 --groups 1 --objects 39000 --epoch 20s --writes 0 --warmup 60s` | 1.196 times the network bytes, and 2.027 times the stored ones |
+| `47d43c8d` | `--scenario lone-puts --links home --epoch 10m --objects 2400 --writes 0.24 --reads 0 --warmup 25m` | 184 overwrites were protected after 169 s in the median, and 323 s at the p99. Awaited ones took 5.8 s, and at most 20 s. The load is 3% of a home's. |
+| `2045b13a` † | `--scenario permanent-churn --peers 100 --witnesses 7 --groups 4 --objects 4000 --epoch 20s --churn 300 --duration 5m` | None lost; 99.2% of the reads |
+| `47d43c8d` | `--scenario daily-cycle --peers 100 --groups 8 --objects 8000 --epoch 60s` | 97.5% of the reads. 601 of the 608 refusals were for lack of a majority of five witnesses. |
+| `e1aab2f8` † | The same with `--peers 60 --witnesses 7 --groups 4 --objects 4000` | 94.9%. Over 99.9% until the load average rose to 690. |
+| `2045b13a` † | The same with `--peers 100` | 99.49%. 111 of the 124 refusals fell into two minutes. 15 duplicates in the audit. |
+| `2045b13a` † | `--scenario night --peers 100 --witnesses 7 --groups 4 --objects 4000 --epoch 40s` | 99.97%; 14 duplicates in the audit |
+| `f468e489` | `--scenario night --links home --duration 4m` | 92.0%, decoded reads 2.3 times as slow, and 49 documents late. 32% of the packets were late. |
+| `2a9f1918` † | `--scenario night --links home --epoch 30s --objects 2000 --duration 3m` | 97.7%, 2.2 times as slow, and none late. Only 57% of the writes ended within 6 s. |
+| `2a9f1918` † | The same with `--links mixed --sizes 4k --objects 4000` | 91.8%, 2.5 times as slow, and none late. 34 first read-backs found no majority. |
+| `2045b13a` † | `--scenario split --links home --epoch 30s --objects 2000` | None late or rebuilt. The spare copies were gone 47 s after the heal. |
+| `2a9f1918` † | The same with `--links mixed --objects 1500` | None late or rebuilt, but one derivation was still pending 5 minutes after the heal. |
+| `2045b13a` † | The same with `--parity off` | The spare copies were gone after 5.5 s. |
+
+## What the runs showed
+
+- **A learner waited for its parity**, which leaves after all documents. In the first night on home links a group therefore had no new voter for 5 minutes. A learner no longer waits for it.
+- **The longest stripes were encoded first**, so after an import 79% of the documents were still unprotected when 90% of the parity existed. Short stripes now go first.
+- **A slow load leaves large stripes nearly empty.** 500 lognormal documents a group that arrived over 3 minutes stored 3.7 to 5.2 times their bytes, and 2,000 stored 2.5 times. On `mixed` links such a load was not protected in time for a night.
+- Those slow loads had starved processors. With free ones, 400 MB took 20 s with parity, 28 s without, and 29 s with `c229af4`.
+- On `mixed` links the benchmark's administrator reached only 17 or 18 of the 24 peers, before the split too, and also without parity. The cause is unknown.
