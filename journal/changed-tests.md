@@ -342,3 +342,9 @@ A reader who wrote none of them judged the first ten rows, some from their descr
 | `TestGroupNamesWhatKeepsItFromProtecting`, new | Protection needs 6 holders instead of 4. | It follows the rule. |
 | `TestColumnPaddingIgnoresTheContentsOfTheBuffer`, `TestTruncatedCopyYieldsNoColumn` | `TestColumnIsPaddedWithZerosFromAnyOffset`, `TestFailedCopyIsNotPadded` | The second is narrower, because the blob store now detects a truncation. |
 | `TestEveryCallIsRefusedIfItCannotProceed`; the settings in `credentials_test.go`; `verdict_test.go` | The first runs with parity. The others follow new fields. | As strict |
+| `TestInterrupted{Handoff,Store,Delete}`, `TestDangerWaitLeavesNoCopy`, `TestRotationSurvivesRandomKills`, three upgrade tests, most gateway tests, the promise checker | They run with parity. The first three have 7 peers instead of 6, and the fourth 11 instead of 9, because parity needs that many. | They no longer cover `parity=off`, or the smallest archive. |
+| The promise checker | It accepts a recovery that only awaits `--accept-decoded`. A mismatch of parity must last through its 60 s wait, because restriping continues in a pause. | Unchanged for documents |
+| The oracle's rescue check | It accepts a pending rescue whose damage mark the holder has since withdrawn. | Weaker in exactly that race |
+| `TestReadsOfHotKeyDoNotStarve` | It runs without monitors, whose round trip had hidden its mutation. | Stricter |
+| `TestKnownIssueCancelledCopyOfAPartlyCommittedStoreBlocksItsName` | `TestCancelledCopyOfAPartlyCommittedStoreShowsNoFork`. It derives the origin as a holder does. | It asserts the promise. |
+| `TestKnownIssueRunningClientRemembersAVoidRevocation` | `TestRunningClientReadsFromAHolderWhoseRevocationIsVoid`. The refusal no longer occurs in 60 seeds; which change ended it is unknown. | It asserts the promise. |

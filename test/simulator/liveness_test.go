@@ -187,6 +187,7 @@ func TestReadsOfHotKeyDoNotStarve(t *testing.T) {
 	t.Parallel()
 	size := spareShape
 	size.peerCount, size.clientCount = 80, 17
+	size.lacksMonitors = true // Their round trip slows the overwrites so much that a read would succeed unaided.
 	runScript(t, size, func(c *cluster) {
 		c.Conditions.MaxLatency = 150 * time.Millisecond
 		c.loadObjects(smallObjectSize)

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"custody/internal/core/membership"
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
 )
 
 var errDialTimeout = errors.New("simulated dial timeout")
@@ -111,4 +113,11 @@ func (h *host) listRelays() []protocol.PeerID {
 		return nil
 	}
 	return h.record.Reachability.Relays[:]
+}
+
+// refuseMonitorRole carries out shape.lacksMonitors in a process whose node has just started.
+func refuseMonitorRole(process *simnet.Process) {
+	reactor.Handle(process.Reactor, func(request reactor.Request, _ *protocol.SaveMonitorRecord) {
+		request.Reply(protocol.NewError(protocol.CodeIneligible, "the test has no monitors"))
+	})
 }

@@ -7,18 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
 	"custody/test/testassert"
 )
-
-// refuseMonitorRole carries out shape.lacksMonitors in a process whose node has just started.
-func refuseMonitorRole(process *simnet.Process) {
-	reactor.Handle(process.Reactor, func(request reactor.Request, _ *protocol.SaveMonitorRecord) {
-		request.Reply(protocol.NewError(protocol.CodeIneligible, "the test has no monitors"))
-	})
-}
 
 func isMonitorSave(_, _ *host, message protocol.Message) bool {
 	_, isSave := message.(*protocol.SaveMonitorRecord)

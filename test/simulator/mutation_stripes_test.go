@@ -40,7 +40,7 @@ var stripeMutations = []mutation{
 		original: "s.FilledSlots == s.UsedSlots && s.EncoderRows == 0", replacement: "s.IsEncoded",
 	},
 	{
-		name: "rows on one encoder count as spares", file: "core/ledger/stripes/stripe.go", unitPackage: ledgerPackage, tests: "EndangersOtherMembers",
+		name: "rows on one encoder count as spares", file: "core/ledger/stripes/stripe.go", unitPackage: ledgerPackage, tests: "StripeIsEstablished",
 		original: " && !slices.Contains(encoders, encoder)", replacement: " && !slices.Contains(encoders, 0)",
 	},
 	{

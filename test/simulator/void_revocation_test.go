@@ -3,14 +3,12 @@ package simulator
 import (
 	"bytes"
 	"crypto/ed25519"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
-	"custody/test/testassert"
 )
 
 var authorityKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
@@ -87,10 +85,8 @@ func TestVoidRevocationLosesNoGroup(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRunningClientRemembersAVoidRevocation(t *testing.T) {
+func TestRunningClientReadsFromAHolderWhoseRevocationIsVoid(t *testing.T) {
 	t.Parallel()
-	testassert.SkipIfShort(t) // It needs every seed of its script.
-	var violation error
 	size := spareShape
 	size.epoch = time.Hour
 	runScript(t, size, func(c *cluster) {
@@ -102,13 +98,10 @@ func TestKnownIssueRunningClientRemembersAVoidRevocation(t *testing.T) {
 		c.assertResult(c.readFirstObject(), resultRefused)
 		c.voidOrderKey(c.listWitnesses()[0])
 		c.RunFor(time.Minute)
-		if c.readFirstObject().result == resultRefused {
-			violation = errors.New("a client refuses a read from a holder whose revocation is void")
-		}
+		c.assertResult(c.readFirstObject(), resultOK)
 		c.clients[0] = c.startClient(protocol.RoleWriter)
 		c.assertResult(c.readFirstObject(), resultOK)
 	})
-	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestRevokedMajorityKeepsItsLogsAndCommitsNothing(t *testing.T) {
