@@ -21,6 +21,7 @@ Three choices in the scenarios:
 | `e1aab2f8` † | The same with `--peers 60 --witnesses 7 --groups 4 --objects 4000` | 94.9%. Over 99.9% until the load average rose to 690. |
 | `2045b13a` † | The same with `--peers 100` | 99.49%. 111 of the 124 refusals fell into two minutes. 15 duplicates in the audit. |
 | `2045b13a` † | `--scenario night --peers 100 --witnesses 7 --groups 4 --objects 4000 --epoch 40s` | 99.97%; 14 duplicates in the audit |
+| `52ad03da` † | The same with `--epoch 30s --duration 3m`, once obsolete parity no longer counted as a duplicate | 99.97%, and no violation |
 | `f468e489` | `--scenario night --links home --duration 4m` | 92.0%, decoded reads 2.3 times as slow, and 49 documents late. 32% of the packets were late. |
 | `2a9f1918` † | `--scenario night --links home --epoch 30s --objects 2000 --duration 3m` | 97.7%, 2.2 times as slow, and none late. Only 57% of the writes ended within 6 s. |
 | `2a9f1918` † | The same with `--links mixed --sizes 4k --objects 4000` | 91.8%, 2.5 times as slow, and none late. 34 first read-backs found no majority. |
