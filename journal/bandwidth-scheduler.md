@@ -81,3 +81,15 @@ Further single runs, before placement followed the measured uplinks:
 | `--scenario storm` | The four peers took 31.4, 27.2, 37.7 and 33.4 s, against 29.9, 24.8, 36.8 and 28.5 s of bytes ÷ goodput. Hold duration 70.5 s; two-copy p99 3.4 s. | 3.9% |
 | `--peers 12 --witnesses 3 --household-upload 0.25 --household-download 0.17` | Hold duration 89 s. | 5.6% |
 | `--peers 12 --witnesses 3 --objects 7600`, with 2 s batches | 84.2% of goodput, but the fullest peer had 1.32 times the mean, and a hold duration of 83 s. | 0 |
+
+## A starved stream beside new ones
+
+Two simulator tests failed on their first seed, with holds of 70.2 and 72.0 s at a 60 s epoch. The rules that had changed were not the cause: without them, another of 12 seeds reached 70 s.
+In both, one due stream had a quarter of its share for 10 s, while the peer kept starting new ones on its full uplink. No stream now starts beyond the third while one is starved like that.
+
+| Longest hold in seconds, the two worst of 12 seeds | Before | After |
+|---|---|---|
+| Storm | 72, 66 | 68, 61 |
+| Household traffic | 70, 63 | 69, 62 |
+
+The gain beside household traffic is small, and that tail remains: a flow that has lost packets recovers slowly, however few run beside it.

@@ -214,7 +214,9 @@ func TestRebuildFindsAndAvoidsAWrongRow(t *testing.T) {
 
 func TestFillSpreadsNoWrongRow(t *testing.T) {
 	t.Parallel()
-	runScript(t, encodingShape, func(c *cluster) {
+	size := encodingShape
+	size.peerCount = 48 // With fewer, the deletes would wait until their slots have been filled from the members.
+	runScript(t, size, func(c *cluster) {
 		wrong, reports := c.plantWrongRow(), c.collectReports()
 		// The rows for their slots have no recorded digest, so only the decoded members can show that a source is wrong.
 		c.runOperations(repairplan.LazyMissingCount, func(cl *client, index int, done func()) { cl.deleteObject(c.objects[index], false, done) })

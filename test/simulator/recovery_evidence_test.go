@@ -39,7 +39,9 @@ func TestMergeOfAnOutdatedWitnessDoesNotUndoADelete(t *testing.T) {
 // The merge restores a version whose copy was offered before it, when a newer one was recorded.
 func TestMergeNeedsNoSecondAnswerOfAnAskedPeer(t *testing.T) {
 	t.Parallel()
-	runPausedScript(t, mergeShape, func(c *cluster) {
+	size := mergeShape
+	size.lacksMonitors = true
+	runPausedScript(t, size, func(c *cluster) {
 		receiver, awaited := c.abortDeliveredStore(), c.listWitnesses()[0]
 		removeCut := c.isolateHosts(awaited)
 		c.destroyWitnesses(awaited)

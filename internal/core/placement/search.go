@@ -157,7 +157,8 @@ func (s *runningSearch) startNextOffer() {
 	offer.ShareLimit = progress.chooseShareLimit(s.Candidates, offer.ShareLimit)
 	s.Candidates, s.asked, s.pending = s.Candidates[1:], append(s.asked, candidate.ID), append(s.pending, candidate)
 	// A starved sender gets no reply, so its latency does not show the overload. Only the slots then bound its hedges.
-	isHedge := len(s.pending) > 1
+	// Those of an evacuation are exempt, because a peer in danger must not wait for a slot on an open connection.
+	isHedge := len(s.pending) > 1 && offer.Purpose != protocol.PurposeEvacuation
 	if s.isUrgent() || !isHedge && (candidate.hasDeclined() || s.Reactor.IsConnected(candidate.ID)) {
 		s.sendOffer(candidate, &offer, func() {})
 		return
