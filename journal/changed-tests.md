@@ -348,3 +348,5 @@ A reader who wrote none of them judged the first ten rows, some from their descr
 | `TestReadsOfHotKeyDoNotStarve` | It runs without monitors, whose round trip had hidden its mutation. | Stricter |
 | `TestKnownIssueCancelledCopyOfAPartlyCommittedStoreBlocksItsName` | `TestCancelledCopyOfAPartlyCommittedStoreShowsNoFork`. It derives the origin as a holder does. | It asserts the promise. |
 | `TestKnownIssueRunningClientRemembersAVoidRevocation` | `TestRunningClientReadsFromAHolderWhoseRevocationIsVoid`. The refusal no longer occurs in 60 seeds; which change ended it is unknown. | It asserts the promise. |
+| `TestMergeNeedsNoSecondAnswerOfAnAskedPeer`, `TestEveryWitnessWritesTheCommitOfTheRaise`, `TestRebuiltGroupHasTheHighestFormatOfAnySurvivor`; `TestFillSpreadsNoWrongRow` | The first three run without monitors, and the last with 48 peers. Later rules had hidden their mutations. | Stricter |
+| `TestVolunteerIsToldWhenOnlyParityRemains`, `TestTruncatedParityIsReportedAndNoLongerCounted`, new | They have 9 peers instead of 8, because protection is promised from 6 holders on. | Only the setup changes. |

@@ -179,7 +179,9 @@ func TestLearnerThatWasRecruitedBeforeTheOrderIsNotPromoted(t *testing.T) {
 // An older release refuses a log whose committed entries include the raise. It would start on one that has the entry as uncommitted.
 func TestEveryWitnessWritesTheCommitOfTheRaise(t *testing.T) {
 	t.Parallel()
-	runPausedScript(t, baseShape, func(c *cluster) {
+	size := baseShape
+	size.lacksMonitors = true // The entry that names them would follow the raise, and carry its commit along.
+	runPausedScript(t, size, func(c *cluster) {
 		c.orderFormatEverywhere()
 		c.waitForRaise()
 		c.RunFor(3 * time.Second)
@@ -252,7 +254,9 @@ func (c *cluster) raiseOnLeaderOnly() (leader *host, followers []*host) {
 
 func TestRebuiltGroupHasTheHighestFormatOfAnySurvivor(t *testing.T) {
 	t.Parallel()
-	runPausedScript(t, baseShape, func(c *cluster) {
+	size := baseShape
+	size.lacksMonitors = true // The entry that names them would follow the raise, and carry its commit along.
+	runPausedScript(t, size, func(c *cluster) {
 		leader, followers := c.raiseOnLeaderOnly()
 		for _, h := range followers[1:] {
 			h.destroyHost()

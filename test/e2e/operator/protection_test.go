@@ -97,7 +97,7 @@ func TestStatusAgreesWithTheShardsOnTheDisks(t *testing.T) {
 
 func TestTruncatedParityIsReportedAndNoLongerCounted(t *testing.T) {
 	t.Parallel()
-	cluster := startWithOneStripe(t, testcluster.Options{}, 1000)
+	cluster := startWithOneStripe(t, testcluster.Options{PeerCount: 9}, 1000)
 	counts, holder := countShardsOnDisks(t, cluster), cluster.GetHolder("papers/a")
 	damaged := listWorstLosses(counts, holder)[1]
 	testassert.RequireNoError(t, os.Truncate(harness.ListPeerCopies(t, damaged)[0].Path, 0))
@@ -186,7 +186,7 @@ func TestAuditBlamesNobodyUnderRotationFillsAndDeletes(t *testing.T) {
 func TestVolunteerIsToldWhenOnlyParityRemains(t *testing.T) {
 	t.Parallel()
 	const size = 1 << 20
-	cluster := startWithOneStripe(t, testcluster.Options{UsesProxy: true}, size)
+	cluster := startWithOneStripe(t, testcluster.Options{PeerCount: 9, UsesProxy: true}, size)
 	evacuating := listWorstLosses(countShardsOnDisks(t, cluster), cluster.GetHolder("papers/a"))[1]
 	cluster.LimitUplink(evacuating, size/2)
 	output := harness.RunOnPeerDirectory(cluster, evacuating, "danger", "--wait").ExpectExitCode(0).Stdout
