@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"custody/client"
@@ -55,9 +56,13 @@ func TestPeerWithACorruptWitnessLogIsReplaced(t *testing.T) {
 	peer.Kill()
 	harness.OverwriteFileBytes(t, filepath.Join(peer.DataDirectory, "witness", "witness.log"), 0)
 	cluster.StartPeer(peer)
-	log, err := os.ReadFile(peer.LogPath)
-	testassert.RequireNoError(t, err)
-	harness.ExpectOutputText(t, string(log), "the witness log is damaged")
+	// A peer writes its log in the background, so the line can follow its report that it is ready.
+	cluster.WaitUntil("the log reports the damage", func(context.Context) error {
+		if log := string(testassert.RequireValue(os.ReadFile(peer.LogPath))); !strings.Contains(log, "the witness log is damaged") {
+			return fmt.Errorf("the log is %q", log)
+		}
+		return nil
+	})
 	cluster.WaitForFullStrength()
 	cluster.ExpectDocuments(documents)
 }

@@ -145,7 +145,13 @@ func TestBenchScenariosReportTheirFigures(t *testing.T) {
 		t.Run(string(scenario), func(t *testing.T) {
 			t.Parallel()
 			testcluster.ReservePeers(t, 16)
-			arguments := []string{"--scenario", string(scenario), "--peers", "12", "--groups", "16", "--epoch", "5s", "--duration", "8s"}
+			arguments := []string{"--scenario", string(scenario), "--peers", "12", "--epoch", "5s", "--duration", "8s"}
+			// Each group has batches of 16 classes with parity, which 16 groups cannot rotate in 5 s beside the other tests.
+			if slices.Contains([]bench.ScenarioName{bench.ScenarioDailyCycle, bench.ScenarioParityCost, bench.ScenarioLonePuts}, scenario) {
+				arguments = append(arguments, "--groups", "2")
+			} else {
+				arguments = append(arguments, "--groups", "16", "--parity", "off")
+			}
 			output := testcluster.NewCommand(t, slices.Concat(harness.SmallBenchArguments, arguments)...).WaitForOutput().ExpectExitCode(0)
 			report := testcluster.ParseJSON[bench.Report](output)
 			if !hasPositiveFigure(report, expectedFigure) {

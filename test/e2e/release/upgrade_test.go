@@ -128,13 +128,24 @@ func TestParityStartsBesideAHolderOfThePreviousRelease(t *testing.T) {
 	restartWithBinary(c, "", slices.DeleteFunc(c.GetPeers(), func(peer *testcluster.Peer) bool { return peer == late })...)
 	c.RunCommand("upgrade", "finalize").ExpectExitCode(0)
 	c.WaitUntil("parity protects the documents of the upgraded peers", func(ctx context.Context) error {
+		// The previous release knows no classes, so the members of a stripe may share a holder, and IsProtected may be false for that alone.
+		var expected int64
 		for record, err := range c.Client.List(ctx, client.ListOptions{RecordsOnly: true}) {
 			if err != nil {
 				return err
 			}
-			if record.IsProtected != (record.Holder != late.ID) {
-				return fmt.Errorf("%s on peer %s has IsProtected %t; the late peer is %s", record.Name, record.Holder, record.IsProtected, late.ID)
+			if record.Holder == late.ID && record.IsProtected {
+				return fmt.Errorf("%s on the late peer is protected", record.Name)
+			} else if record.Holder == late.ID {
+				expected++
 			}
+		}
+		survey, err := c.Admin.SurveyArchive(ctx)
+		if err != nil {
+			return err
+		}
+		if actual := survey.Status.UnprotectedCount; actual != expected {
+			return fmt.Errorf("%d documents are in no established stripe, expected the %d of the late peer", actual, expected)
 		}
 		return nil
 	})
