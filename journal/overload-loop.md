@@ -69,3 +69,9 @@ A backlog now clears in one epoch. Below the steady load the throughput is about
 with no quota and 1.3 offers a transfer, took from 368 to 620 µs an object within ten minutes, depending on what else ran. In the failed run a transfer took 26 ms
 in the calibration, and 44 ms with only 0.7 more offers. No system passes with less than its steady load, and a calibration at a dear moment made the test lenient.
 The quota now follows an equal archive that runs beside the limited one.
+
+## Open: the quota test on an idle machine
+
+`connected peers with large batches` passed beside the other tests, and then failed alone: 716 objects a second, against a limit of 718. Nothing was overdue, and a transfer still took 1.3 offers, so this is not the loop above.
+The peers used their whole quota of 0.12 cores, at about 170 µs an object instead of 107. The cause is not established. One guess is that stopping and resuming every thread five times a second,
+which a cgroup would not do, costs most of the 0.03 cores of headroom that so light a load leaves. Measuring idle peers with and without those signals would decide it.
