@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"encoding/binary"
 	"fmt"
 	"iter"
 	"math/bits"
@@ -57,73 +56,6 @@ func (id StripeID) String() string { return fmt.Sprintf("%013x", uint64(id)) }
 // MemberKey encrypts one column. It must be random, and must encrypt no other contents, because the counter always starts at 0.
 // The zero value stands for a key that is erased or withheld.
 type MemberKey [32]byte
-
-// ObjectKind tells what an object contains. It follows from the ID, so a label on a disk shows it without the ledger.
-type ObjectKind uint8
-
-// The kinds.
-const (
-	KindDocument ObjectKind = iota
-	KindParity
-)
-
-var objectKindNames = map[ObjectKind]string{KindDocument: "document", KindParity: "parity"}
-
-func (k ObjectKind) String() string { return getEnumName(objectKindNames, k) }
-
-// MarshalText implements encoding.TextMarshaler.
-func (k ObjectKind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (k *ObjectKind) UnmarshalText(text []byte) error {
-	for kind, name := range objectKindNames {
-		if name == string(text) {
-			*k = kind
-			return nil
-		}
-	}
-	return NewError(CodeInvalid, "the object kind is %q, expected document or parity", text)
-}
-
-// parityMarker is in bytes 2 to 8 of the ID of a parity object. Bytes 0 and 1 select the group, and the rest has the stripe and the slot.
-// The keyed hash of a name has these 56 bits once in 7e8 archives of 100 million documents, and the ledger refuses to store that name.
-const parityMarker = "\x00parity"
-
-const _ = uint(1<<16/MaxGroupCount - 2) // It fails to compile unless every group has a whole value of the first 2 bytes.
-
-// NewParityID returns the ID of the parity object in one slot of a stripe.
-func NewParityID(group GroupID, groupCount int, stripe StripeID, slot Slot) (id ObjectID) {
-	binary.BigEndian.PutUint64(id[8:], uint64(stripe)*SlotCount+uint64(slot))
-	copy(id[2:], parityMarker)
-	binary.BigEndian.PutUint16(id[:], uint16((int(group)<<16+groupCount-1)/groupCount))
-	return id
-}
-
-// GetKind returns the kind of the object.
-func (id ObjectID) GetKind() ObjectKind {
-	if string(id[2:2+len(parityMarker)]) == parityMarker {
-		return KindParity
-	}
-	return KindDocument
-}
-
-// IsParity reports whether the object has KindParity.
-func (id ObjectID) IsParity() bool { return id.GetKind() == KindParity }
-
-// SkipParity returns the lowest ID above those of all parity objects that are in the group of this parity object.
-func (id ObjectID) SkipParity() (next ObjectID) {
-	copy(next[:], id[:2+len(parityMarker)])
-	next[1+len(parityMarker)]++
-	return next
-}
-
-// GetSlot returns the object's placement class, which is also its slot in any stripe.
-func (id ObjectID) GetSlot() Slot { return Slot(id[len(id)-1] % SlotCount) }
-
-// GetStripe returns the stripe of a parity object.
-func (id ObjectID) GetStripe() StripeID {
-	return StripeID(binary.BigEndian.Uint64(id[8:])/SlotCount) & MaxStripeID
-}
 
 // IsOnEncoder reports whether the label belongs to a parity object that has not moved since it was computed.
 // Each computation creates a new version, and the rows of one computation share a disk.
