@@ -38,7 +38,7 @@ type Client struct {
 	session     *session.Session
 	ownsSession bool
 	profile     *profile.Profile // Nil unless ownsSession.
-	keys        *sealing.Keys
+	keys        *sealing.Keychain
 	groupCount  int
 	operations  *operation.Client // May be used only inside the events of session.
 	downloads   downloadTable
@@ -133,7 +133,7 @@ func classifyProfileError(err error) error {
 // NewFromSession returns a Client that shares an open session, which Close leaves open.
 // It serves the commands of this module; other programs use Open.
 func NewFromSession(connection *session.Session, sealingKey []byte, options Options) (*Client, error) {
-	keys, err := sealing.NewKeys(sealingKey)
+	keys, err := sealing.NewKeychain(sealingKey, &sealing.Collections{})
 	if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ type DeleteOptions struct {
 // Delete removes a document, and returns ErrNotFound if there is none. It does not
 // need the holder, which wipes its copy as soon as it can reach the witnesses.
 func (c *Client) Delete(ctx context.Context, name string, options DeleteOptions) error {
-	if err := checkName(name); err != nil {
+	if err := c.checkAccess(name); err != nil {
 		return wrapError("delete", name, err)
 	}
 	return wrapError("delete", name, c.deleteObject(ctx, c.resolveName(name), options))

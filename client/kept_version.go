@@ -23,12 +23,12 @@ func (c *Client) CopyKeptVersion(ctx context.Context, id ObjectID, version Versi
 	if location := reply.Location; location.Holder != holder || location.Copy.Version != version {
 		return "", protocol.NewError(CodeSuperseded, "peer %s did not send version %d: it has handed the copy off", holder, version)
 	}
-	header, err := c.keys.ReadHeader(id, body)
+	header, err := c.keys.SelectByID(id).ReadHeader(id, body)
 	if err != nil {
 		return "", err
 	}
 	if _, err := io.Copy(destination, header.NewReader(body, 0, header.Attributes.Size)); err != nil {
 		return "", err
 	}
-	return c.keys.OpenName(header.Name)
+	return c.keys.SelectByID(id).OpenName(header.Name)
 }

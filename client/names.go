@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"strings"
 	"unicode/utf8"
 
@@ -31,6 +32,11 @@ func ValidateSize(name string, size int64) error {
 
 func newTooLargeError(size int64) error {
 	return classifyError(CodeInvalid, ErrTooLarge, "size is at least %d bytes, expected at most %d (256 MiB)", size, MaxDocumentSize)
+}
+
+// checkAccess returns the error of checkName, or CodeDenied if the profile has no keys for name.
+func (c *Client) checkAccess(name string) error {
+	return cmp.Or(checkName(name), c.keys.SelectByName(name).CheckAccess())
 }
 
 func checkName(name string) error {
@@ -66,7 +72,7 @@ type target struct {
 }
 
 func (c *Client) resolveName(name string) target {
-	id := c.keys.GetObjectID(name)
+	id := c.GetObjectID(name)
 	return target{name: name, id: id, group: id.GetGroup(c.groupCount)}
 }
 
@@ -78,4 +84,6 @@ func (c *Client) GetGroupCount() int { return c.groupCount }
 func (c *Client) GetGroup(name string) GroupID { return c.resolveName(name).group }
 
 // GetObjectID returns the ID under which peers know a name, without network access.
-func (c *Client) GetObjectID(name string) ObjectID { return c.keys.GetObjectID(name) }
+func (c *Client) GetObjectID(name string) ObjectID {
+	return c.keys.SelectByName(name).GetObjectID(name)
+}

@@ -38,7 +38,7 @@ type openedObject struct {
 
 // openDocument opens the version of a document that is current at some moment between the prefetch, or else this call, and its return.
 func (c *Client) openDocument(ctx context.Context, object target, options GetOptions, prefetched prefetchResult) (*Reader, error) {
-	if err := checkName(object.name); err != nil {
+	if err := c.checkAccess(object.name); err != nil {
 		return nil, err
 	}
 	if options.Length < 0 {
@@ -123,7 +123,7 @@ func (r *sealedReader) adoptPrefix(version Version, prefix []byte) (openedObject
 }
 
 func (r *sealedReader) openHeader(prefix []byte) (openedObject, error) {
-	header, err := r.client.keys.ReadHeader(r.object.id, bytes.NewReader(prefix))
+	header, err := r.client.keys.SelectByID(r.object.id).ReadHeader(r.object.id, bytes.NewReader(prefix))
 	return openedObject{header: header, prefix: prefix}, err
 }
 

@@ -39,7 +39,7 @@ type PutOptions struct {
 // A depositor cannot replace a document, and gets ErrDenied. If the document has
 // the same contents, ContentType and Metadata, and can be read, Put instead returns its Info and changes nothing.
 func (c *Client) Put(ctx context.Context, name string, body io.Reader, options PutOptions) (Info, error) {
-	if err := checkName(name); err != nil {
+	if err := c.checkAccess(name); err != nil {
 		return Info{}, wrapError("put", name, err)
 	}
 	info, err := c.putObject(ctx, name, body, &options)

@@ -55,7 +55,7 @@ func (c *Client) newScan(options ListOptions, isShallow bool) *scan {
 		capacity: semaphore.NewWeighted(maxScanRecordCount), pages: make(chan []Entry),
 	}
 	if end := strings.LastIndex(options.Prefix, sealing.Separator); end >= 0 {
-		s.query.Prefix = c.keys.SealName(options.Prefix[:end])
+		s.query.Prefix = c.keys.SelectByName(options.Prefix).SealName(options.Prefix[:end])
 	}
 	s.pageWeight.Store(maxPageWeight)
 	return s
@@ -263,7 +263,7 @@ func (s *scan) openPage(page *protocol.RecordPage, reportUnreadable func(error))
 
 // openListedRecord omits a record with the name of another object. No read or delete of that name reaches it, so it is no document.
 func (s *scan) openListedRecord(sealed *protocol.Record) (record Record, isListed bool, err error) {
-	name, err := s.client.keys.OpenName(sealed.Name)
+	name, err := s.client.keys.SelectByID(sealed.Label.Object).OpenName(sealed.Name)
 	if err != nil || !strings.HasPrefix(name, s.options.Prefix) {
 		return Record{}, false, err
 	}
@@ -282,7 +282,7 @@ func (s *scan) appendDirectories(entries []Entry, directories []protocol.SealedN
 		if _, isYielded := s.directories.LoadOrStore(string(sealed), nil); isYielded {
 			continue
 		}
-		name, err := s.client.keys.OpenName(sealed)
+		name, err := s.client.keys.SelectByName(s.options.Prefix).OpenName(sealed)
 		if err != nil {
 			reportUnreadable(classifyError(CodeCorrupt, err, "a directory cannot be listed, and 'custody ls' names its objects"))
 		} else if strings.HasPrefix(name, s.options.Prefix) {

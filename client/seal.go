@@ -57,7 +57,7 @@ func (c *Client) encryptDocument(object *sealedObject, plaintext io.Reader, opti
 	attributes := Attributes{
 		CustomETag: options.CustomETag, ContentType: options.ContentType, Metadata: options.Metadata, Checksums: options.Checksums,
 	}
-	writer := c.keys.NewWriter(&object.body)
+	writer := c.keys.SelectByName(object.name).NewWriter(&object.body)
 	_, copyErr := copyPooled(writer, plaintext)
 	finishErr := writer.Finish(&attributes)
 	if errors.Is(copyErr, sealing.ErrTooLarge) {

@@ -26,7 +26,7 @@ func (c *Client) Stat(ctx context.Context, name string) (Record, error) {
 
 // StatRecord is Stat without the holder. Damage is only what the witnesses have recorded, so CodeOK proves nothing.
 func (c *Client) StatRecord(ctx context.Context, name string) (Record, error) {
-	if err := checkName(name); err != nil {
+	if err := c.checkAccess(name); err != nil {
 		return Record{}, wrapError("stat", name, err)
 	}
 	record, err := c.statTarget(ctx, c.resolveName(name))
@@ -35,7 +35,7 @@ func (c *Client) StatRecord(ctx context.Context, name string) (Record, error) {
 
 // History returns the latest custody epochs of a document, oldest first.
 func (c *Client) History(ctx context.Context, name string) ([]Tenure, error) {
-	if err := checkName(name); err != nil {
+	if err := c.checkAccess(name); err != nil {
 		return nil, wrapError("history", name, err)
 	}
 	record, err := c.fetchRecord(ctx, c.resolveName(name))
@@ -55,7 +55,7 @@ func (c *Client) History(ctx context.Context, name string) ([]Tenure, error) {
 func (c *Client) MatchContents(info Info, source io.Reader) (bool, error) {
 	buffer := acquireCopyBuffer()
 	defer copyBuffers.Put(buffer)
-	fingerprint, err := c.keys.ComputeFingerprint(source, buffer[:])
+	fingerprint, err := c.keys.SelectByName(info.Name).ComputeFingerprint(source, buffer[:])
 	return err == nil && fingerprint == info.Fingerprint, wrapError("compare", info.Name, err)
 }
 
@@ -81,7 +81,7 @@ func (c *Client) statTarget(ctx context.Context, object target) (Record, error) 
 // openRecord decrypts the attributes of a record whose name is known.
 func (c *Client) openRecord(name string, record *protocol.Record) (Record, error) {
 	label := record.Label
-	attributes, err := c.keys.OpenAttributes(label.Object, record.Attributes)
+	attributes, err := c.keys.SelectByID(label.Object).OpenAttributes(label.Object, record.Attributes)
 	opened := Record{
 		Info:       Info{Name: name, ObjectID: label.Object, Version: label.Version, Attributes: attributes},
 		Group:      label.Object.GetGroup(c.groupCount),

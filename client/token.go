@@ -81,7 +81,7 @@ func (t *Token) deriveKey(object ObjectID, domain idDomain) protocol.RequestID {
 // ResolvePut reports whether a Put of name with token was applied, and then returns what a repetition of it would.
 // Otherwise, and without an error, no call that has ended will be applied. The error is ErrOutcomeUnknown if the group cannot tell.
 func (c *Client) ResolvePut(ctx context.Context, name string, token *Token) (info Info, isApplied bool, err error) {
-	if err = checkName(name); err == nil {
+	if err = c.checkAccess(name); err == nil {
 		token, err = lockToken(ctx, token, name)
 	}
 	if err != nil {
@@ -119,7 +119,7 @@ func (c *Client) resolveStore(ctx context.Context, token *Token) (info Info, isA
 // findKey asks the group for the write that applied the key of token.
 func (c *Client) findKey(ctx context.Context, token *Token, since *protocol.Position) (info Info, isApplied bool, err error) {
 	object := c.resolveName(token.name)
-	item := protocol.StoreItem{Object: object.id, Name: c.keys.SealName(object.name), Key: token.deriveKey(object.id, storeDomain)}
+	item := protocol.StoreItem{Object: object.id, Name: c.keys.SelectByName(object.name).SealName(object.name), Key: token.deriveKey(object.id, storeDomain)}
 	results, cancel := make(chan writeResult, 1), func() {}
 	c.session.RunEvent(func() {
 		cancel = c.operations.FindKey(item, since, func(version Version, err error) { results <- writeResult{version: version, err: err} })

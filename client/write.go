@@ -43,7 +43,7 @@ func (c *Client) newWrite(ctx context.Context, object *sealedObject, options *Pu
 	}
 	w.state.SetRenewer(func(done func(protocol.StoreItem, io.WriterTo)) {
 		go func() {
-			renewed := object.renewTime(ctx, c.keys)
+			renewed := object.renewTime(ctx, c.keys.SelectByName(object.name))
 			c.session.RunEvent(func() {
 				if isRunning {
 					w.info.Attributes = renewed.header.Attributes

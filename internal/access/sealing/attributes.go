@@ -45,6 +45,9 @@ func (a *Attributes) GetETag() string {
 
 // SealAttributes encrypts attributes and binds them to an object. It refuses a result above MaxAttributesSize.
 func (k *Keys) SealAttributes(id protocol.ObjectID, attributes *Attributes) ([]byte, error) {
+	if k.denial != nil {
+		return nil, k.denial
+	}
 	if modifiedAt := attributes.ModifiedAt; modifiedAt.Before(minModifiedAt) || modifiedAt.After(maxModifiedAt) {
 		return nil, protocol.NewError(protocol.CodeInvalid, "ModifiedAt is in the year %d, expected 0 to 9999", modifiedAt.Year())
 	}

@@ -19,6 +19,8 @@ type KeyGeneration uint16
 // A keyring from before a rotation still derives every object ID, and opens every sealed name, because NamingKey is permanent.
 // It opens neither the attributes nor the body of a version that was stored under a later generation.
 type Keyring struct {
+	ID   protocol.CollectionID
+	Name string
 	// NamingKey derives object IDs, sealed names and fingerprints. Another one would move every object to another group.
 	NamingKey []byte
 	// Generations are in ascending order. New versions are sealed under the last.
@@ -54,7 +56,7 @@ func (r *Keyring) AddGeneration() (KeyGeneration, error) {
 func (r *Keyring) GetDepositorKeyring() *Keyring {
 	last := r.Generations[len(r.Generations)-1]
 	last.PrivateKey = nil
-	return &Keyring{NamingKey: r.NamingKey, Generations: []GenerationKey{last}}
+	return &Keyring{ID: r.ID, Name: r.Name, NamingKey: r.NamingKey, Generations: []GenerationKey{last}}
 }
 
 func generateKey() []byte {
@@ -77,6 +79,7 @@ func NewCollectionKeys(keyring *Keyring) (*Keys, error) {
 		return nil, errors.New("the keyring has no key generation")
 	}
 	keys := newNamingKeys(keyring.NamingKey, collectionFormatVersion)
+	keys.collection = keyring.ID
 	previous := KeyGeneration(0)
 	for _, key := range keyring.Generations {
 		if key.Generation <= previous {

@@ -29,7 +29,7 @@ func expectOpenCode(t *testing.T, keyring *Keyring, sealed []byte, expected prot
 }
 
 func copyKeyring(keyring *Keyring) *Keyring {
-	return &Keyring{keyring.NamingKey, slices.Clone(keyring.Generations)}
+	return &Keyring{keyring.ID, keyring.Name, keyring.NamingKey, slices.Clone(keyring.Generations)}
 }
 
 func TestDepositorWritesAndCannotRead(t *testing.T) {

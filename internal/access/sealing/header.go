@@ -64,6 +64,9 @@ func (k *Keys) sealHeader(id protocol.ObjectID, name protocol.SealedName, attrib
 // ReadHeader consumes exactly the header of a sealed object, and verifies that it belongs to id.
 // Errors of source are returned unchanged; a truncated or damaged header has CodeCorrupt, and one whose key k lacks has CodeDenied.
 func (k *Keys) ReadHeader(id protocol.ObjectID, source io.Reader) (*Header, error) {
+	if k.denial != nil {
+		return nil, k.denial
+	}
 	preamble := make([]byte, preambleSize)
 	if _, err := io.ReadFull(source, preamble); err != nil {
 		return nil, classifyReadError(err)

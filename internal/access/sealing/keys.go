@@ -50,7 +50,9 @@ type Keys struct {
 	nameCipher       *subtle.AESSIV
 	identifierHashes hashPool
 	contentHashes    hashPool
-	generations      []generationKeys // In ascending order, and never empty.
+	generations      []generationKeys // In ascending order, and empty only beside denial.
+	collection       protocol.CollectionID
+	denial           error // Nil unless these Keys stand for some that the credential lacks.
 }
 
 // generationKeys protect the attributes and the body of a version.
@@ -107,10 +109,27 @@ func deriveCipher(secret []byte, formatVersion byte, purpose string) *subtle.AES
 	return mustSucceed(subtle.NewAESSIV(deriveKey(secret, formatVersion, purpose, subtle.AESSIVKeySize)))
 }
 
+// CheckAccess returns a CodeDenied error if the credential lacks these keys. They then seal and open nothing.
+func (k *Keys) CheckAccess() error { return k.denial }
+
+// GetCollection returns the collection of these keys.
+func (k *Keys) GetCollection() protocol.CollectionID { return k.collection }
+
+// GetGeneration returns the generation under which these keys seal, or 0 outside a collection.
+func (k *Keys) GetGeneration() KeyGeneration {
+	if k.denial != nil {
+		return 0
+	}
+	return k.getNewestGeneration().generation
+}
+
 func (k *Keys) getNewestGeneration() *generationKeys { return &k.generations[len(k.generations)-1] }
 
 // findGeneration returns the keys that sealedAttributes names, and the ciphertext that follows that name.
 func (k *Keys) findGeneration(id protocol.ObjectID, sealedAttributes []byte) (*generationKeys, []byte, error) {
+	if k.denial != nil {
+		return nil, nil, k.denial
+	}
 	generation, ciphertext, isValid := CutKeyGeneration(sealedAttributes)
 	if !isValid || sealedAttributes[0] != k.formatVersion {
 		return nil, nil, newCorruptError("the attributes of object %s do not have format version %d", id, k.formatVersion)
@@ -123,12 +142,15 @@ func (k *Keys) findGeneration(id protocol.ObjectID, sealedAttributes []byte) (*g
 	return &k.generations[index], ciphertext, nil
 }
 
-// GetObjectID returns the keyed hash of a name. A name without a slash denotes a bucket marker.
+// GetObjectID returns the keyed hash of a name. Outside a collection, a name without a slash denotes a bucket marker.
 func (k *Keys) GetObjectID(name string) protocol.ObjectID {
 	mac := k.identifierHashes.acquireHash()
 	defer k.identifierHashes.releaseHash(mac)
 	mac.Write([]byte(name))
 	id := protocol.ObjectID(mac.Sum(nil))
+	if k.collection != protocol.NoCollection {
+		return protocol.NewCollectionDocumentID(k.collection, id)
+	}
 	if !strings.Contains(name, Separator) {
 		clear(id[:8])
 	}

@@ -22,8 +22,11 @@ func (k *Keys) SealName(name string) protocol.SealedName {
 	return sealed
 }
 
-// OpenName reverses SealName. Its errors have CodeCorrupt.
+// OpenName reverses SealName. Its errors have CodeCorrupt, or are that of CheckAccess.
 func (k *Keys) OpenName(sealed protocol.SealedName) (string, error) {
+	if k.denial != nil {
+		return "", k.denial
+	}
 	var name strings.Builder
 	name.Grow(len(sealed))
 	var parentTag []byte
