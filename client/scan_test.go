@@ -10,7 +10,8 @@ import (
 
 func TestListingOmitsARecordWithTheNameOfAnotherObject(t *testing.T) {
 	keys := testassert.RequireValue(sealing.NewKeys(make([]byte, sealing.KeySize)))
-	s := (&Client{keys: keys, groupCount: 1}).newScan(ListOptions{}, false)
+	keychain := testassert.RequireValue(sealing.NewKeychain(make([]byte, sealing.KeySize), &sealing.Collections{}))
+	s := (&Client{keys: keychain, groupCount: 1}).newScan(ListOptions{}, false)
 	for owner, expected := range map[string]bool{"records/a": true, "records/unused": false} {
 		id := keys.GetObjectID(owner)
 		_, isListed, err := s.openListedRecord(&protocol.Record{
