@@ -75,6 +75,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Client](client.md)
 - [Client operations as state machines](client-operations.md)
 - [Lost documents in listings](lost-documents-in-listings.md)
+- [An index by sealed prefix](listing-index.md)
 - [Working while a tenth of the peers are away](absent-holders.md)
 
 ## Disks

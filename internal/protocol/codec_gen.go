@@ -1467,6 +1467,34 @@ func (z *CheckedTransfer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ChunkIndex) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint16(o, uint16(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ChunkIndex) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint16
+		zb0001, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = ChunkIndex(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ChunkIndex) Msgsize() (s int) {
+	s = msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ClaimGenerations) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -1762,6 +1790,34 @@ func (z *Code) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Code) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CollectionID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint16(o, uint16(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CollectionID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint16
+		zb0001, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = CollectionID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CollectionID) Msgsize() (s int) {
+	s = msgp.Uint16Size
 	return
 }
 
@@ -9281,8 +9337,8 @@ func (z *ListCopies) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListRecords) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendBytes(o, []byte(z.Prefix))
 	o = msgp.AppendBool(o, z.Shallow)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
@@ -9295,6 +9351,11 @@ func (z *ListRecords) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.ExcludedHolders {
 		o = msgp.AppendUint64(o, uint64(z.ExcludedHolders[za0002]))
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Subdirectories)))
+	for za0003 := range z.Subdirectories {
+		o = msgp.AppendUint32(o, uint32(z.Subdirectories[za0003]))
+	}
+	o = msgp.AppendInt(o, z.MaxRecordCount)
 	return
 }
 
@@ -9404,6 +9465,39 @@ func (z *ListRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Subdirectories")
+			return
+		}
+		if cap(z.Subdirectories) >= int(zb0006) {
+			z.Subdirectories = (z.Subdirectories)[:zb0006]
+		} else {
+			z.Subdirectories = make([]SegmentHash, zb0006)
+		}
+		for za0003 := range z.Subdirectories {
+			{
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Subdirectories", za0003)
+					return
+				}
+				z.Subdirectories[za0003] = SegmentHash(zb0007)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MaxRecordCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxRecordCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9418,7 +9512,7 @@ func (z *ListRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRecords) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len([]byte(z.Prefix)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ExcludedHolders) * (msgp.Uint64Size))
+	s = 1 + msgp.BytesPrefixSize + len([]byte(z.Prefix)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ExcludedHolders) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Subdirectories) * (msgp.Uint32Size)) + msgp.IntSize
 	return
 }
 
@@ -15760,8 +15854,8 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
 	for za0001 := range z.Records {
 		o, err = z.Records[za0001].MarshalMsg(o)
@@ -15781,6 +15875,10 @@ func (z *RecordPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OverdueIndexes)))
 	for za0004 := range z.OverdueIndexes {
 		o = msgp.AppendInt(o, z.OverdueIndexes[za0004])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DocumentCounts)))
+	for za0005 := range z.DocumentCounts {
+		o = msgp.AppendInt(o, z.DocumentCounts[za0005])
 	}
 	return
 }
@@ -15893,6 +15991,27 @@ func (z *RecordPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DocumentCounts")
+			return
+		}
+		if cap(z.DocumentCounts) >= int(zb0006) {
+			z.DocumentCounts = (z.DocumentCounts)[:zb0006]
+		} else {
+			z.DocumentCounts = make([]int, zb0006)
+		}
+		for za0005 := range z.DocumentCounts {
+			z.DocumentCounts[za0005], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DocumentCounts", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15915,7 +16034,7 @@ func (z *RecordPage) Msgsize() (s int) {
 	for za0002 := range z.Directories {
 		s += msgp.BytesPrefixSize + len([]byte(z.Directories[za0002]))
 	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.OverdueIndexes) * (msgp.IntSize))
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.OverdueIndexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.DocumentCounts) * (msgp.IntSize))
 	return
 }
 
@@ -18711,6 +18830,34 @@ func (z SealedName) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z SegmentHash) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SegmentHash) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = SegmentHash(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SegmentHash) Msgsize() (s int) {
+	s = msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *SetMonitors) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -20871,6 +21018,34 @@ func (z *UnlabelledBytesStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UnlabelledBytesStatus) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z UploadID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UploadID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = UploadID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z UploadID) Msgsize() (s int) {
+	s = msgp.Uint32Size
 	return
 }
 

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"hash/crc32"
 	"slices"
 	"time"
 )
@@ -99,6 +100,33 @@ type ListRecords struct {
 	IncludesParity bool
 	// ExcludedHolders applies to Record.IsDecodable as GetGroupStatus.ExcludedHolders does to the counts.
 	ExcludedHolders []PeerID
+	// Subdirectories, unless empty, selects the records below those directories in Prefix. It is sorted, and has at most MaxSubdirectoryCount elements.
+	// The caller must filter the reply, because hashes collide and a leader of FormatBase ignores the field.
+	Subdirectories []SegmentHash
+	// MaxRecordCount, if positive, ends a page once it has that many Records.
+	MaxRecordCount int
+}
+
+// MaxSubdirectoryCount is the largest length of ListRecords.Subdirectories.
+const MaxSubdirectoryCount = 1024
+
+// SegmentHash stands for a directory in 4 bytes. A sealed segment depends on its whole path, so the last one suffices.
+type SegmentHash uint32
+
+// HashSegment returns the hash of one segment of a SealedName.
+func HashSegment(segment []byte) SegmentHash {
+	return SegmentHash(crc32.Checksum(segment, castagnoliTable))
+}
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// HashLastSegment returns the hash of the directory with this name.
+func (n SealedName) HashLastSegment() SegmentHash {
+	segment, rest, _ := n.CutSegment()
+	for len(rest) > 0 {
+		segment, rest, _ = rest.CutSegment()
+	}
+	return HashSegment(segment)
 }
 
 // NewMajorityProbe returns the cheapest query that needs a witness majority: a listing from the highest object ID.
@@ -118,6 +146,8 @@ type RecordPage struct {
 	KeptObjectCount int
 	// OverdueIndexes are those of the Records that the replica has known with one holder for longer than MaxHoldDuration. Sorted.
 	OverdueIndexes []int
+	// DocumentCounts has the documents below each of Directories, among the IDs of this page. A leader of FormatBase sends none.
+	DocumentCounts []int
 }
 
 // IsRecovering reports whether the page is incomplete because the recovery of its group is still running.

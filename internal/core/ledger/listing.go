@@ -2,7 +2,10 @@ package ledger
 
 import (
 	"bytes"
+	"iter"
+	"slices"
 
+	"custody/internal/core/ledger/records"
 	"custody/internal/core/ledger/stripes"
 	"custody/internal/protocol"
 )
@@ -12,6 +15,8 @@ const (
 	// A caller repeats its request if the page is late, so a busy home link must send one within seconds.
 	maxPageSize      = 256 << 10
 	maxPageScanCount = 65536
+	// Each page of an indexed listing sorts all remaining matches. Above maxIndexedCount, a scan in ID order finds a page sooner.
+	maxIndexedCount = 1024
 )
 
 // ListRecords returns one page of a listing.
@@ -29,14 +34,10 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 		}
 		page.Incomplete = page.KeptObjectCount > 0
 	}
-	directories, excluded := map[string]bool{}, stripes.NewExclusion(query.ExcludedHolders)
+	directoryIndexes, excluded := map[string]int{}, stripes.NewExclusion(query.ExcludedHolders)
 	size, scanCount := 0, 0
-	objects := l.records.IterateDocuments(query.Start)
-	if query.IncludesParity && len(query.Prefix) == 0 {
-		objects = l.records.IterateObjects(query.Start)
-	}
-	for current := range objects {
-		if size >= maxPageSize || scanCount == maxPageScanCount {
+	for current := range l.iterateCandidates(query) {
+		if size >= maxPageSize || scanCount == maxPageScanCount || query.MaxRecordCount > 0 && len(page.Records) == query.MaxRecordCount {
 			page.HasMore, page.Next = true, current.Label.Object
 			break
 		}
@@ -44,22 +45,28 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 		if query.Holder != 0 && l.records.GetHolder(current) != query.Holder {
 			continue
 		}
-		record := l.records.BuildRecord(current)
-		if len(record.Name) == 0 && (len(query.Prefix) > 0 || query.Shallow) {
+		name, _ := l.records.GetDetails(current)
+		if len(name) == 0 && (hasNameFilter(query) || query.Shallow) {
 			// Its name may have had any prefix.
+			record := l.records.BuildRecord(current)
 			page.Records, size = append(page.Records, record), size+record.Msgsize()
 			continue
 		}
-		if !bytes.HasPrefix(record.Name, query.Prefix) {
+		if !isNameSelected(query, name) {
 			continue
 		}
-		if _, rest, _ := record.Name[len(query.Prefix):].CutSegment(); query.Shallow && len(rest) > 0 {
-			if directory := record.Name[:len(record.Name)-len(rest)]; !directories[string(directory)] {
-				directories[string(directory)] = true
-				page.Directories, size = append(page.Directories, directory), size+len(directory)
+		if _, rest, _ := name[len(query.Prefix):].CutSegment(); query.Shallow && len(rest) > 0 {
+			directory := name[:len(name)-len(rest)]
+			index, isListed := directoryIndexes[string(directory)]
+			if !isListed {
+				index, size = len(page.Directories), size+len(directory)
+				directoryIndexes[string(directory)] = index
+				page.Directories, page.DocumentCounts = append(page.Directories, directory), append(page.DocumentCounts, 0)
 			}
+			page.DocumentCounts[index]++
 			continue
 		}
+		record := l.records.BuildRecord(current)
 		if l.recovery.IsClosed() || !query.OmitDetails && record.Damage == protocol.CodeOK && l.recovery.IsVersionUndecided(current.Label.Object) {
 			record.Damage = protocol.CodeUnrecovered
 		}
@@ -73,6 +80,38 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 		page.Records, size = append(page.Records, record), size+record.Msgsize()
 	}
 	return page
+}
+
+// iterateCandidates yields, in ID order, at least the objects that query selects.
+func (l *Ledger) iterateCandidates(query *protocol.ListRecords) iter.Seq[*records.Object] {
+	if hasNameFilter(query) {
+		directories := query.Subdirectories
+		if len(directories) == 0 {
+			directories = []protocol.SegmentHash{query.Prefix.HashLastSegment()}
+		}
+		isSelected := func(name protocol.SealedName) bool { return isNameSelected(query, name) }
+		if found, isComplete := l.records.FindNamedObjects(directories, query.Start, maxIndexedCount, isSelected); isComplete {
+			return slices.Values(found)
+		}
+	} else if query.IncludesParity {
+		return l.records.IterateObjects(query.Start)
+	}
+	return l.records.IterateDocuments(query.Start)
+}
+
+func hasNameFilter(query *protocol.ListRecords) bool {
+	return len(query.Prefix) > 0 || len(query.Subdirectories) > 0
+}
+
+// isNameSelected reports whether name is below the directories of query.
+func isNameSelected(query *protocol.ListRecords, name protocol.SealedName) bool {
+	below, hasPrefix := bytes.CutPrefix(name, query.Prefix)
+	if !hasPrefix || len(query.Subdirectories) == 0 {
+		return hasPrefix && (len(below) > 0 || len(query.Prefix) == 0)
+	}
+	segment, rest, _ := protocol.SealedName(below).CutSegment()
+	_, isFound := slices.BinarySearch(query.Subdirectories, protocol.HashSegment(segment))
+	return isFound && len(rest) > 0
 }
 
 // listQuarantinedPage keeps all versions of an object on one page, because the next page starts at an object ID.

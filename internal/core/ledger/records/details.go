@@ -17,8 +17,9 @@ const (
 type blockIndex uint32
 
 type detailsBlock struct {
-	entries  []byte
-	liveSize int
+	entries     []byte
+	liveSize    int
+	directories directoryFilter
 }
 
 // detailsArena stores sealed names and attributes, which no handoff reads, in append-only blocks.
@@ -76,7 +77,8 @@ func (t *Table) addDetails(owner Index, name protocol.SealedName, attributes []b
 	previous := arena.open
 	if previous == 0 || arena.blocks.GetValue(previous).getFreeSize() < size {
 		arena.open = arena.blocks.AllocateValue()
-		arena.blocks.GetValue(arena.open).entries = make([]byte, 0, max(size, min(arena.liveSize/4, maxDetailsBlockSize)))
+		capacity := max(size, min(arena.liveSize/4, maxDetailsBlockSize))
+		*arena.blocks.GetValue(arena.open) = detailsBlock{entries: make([]byte, 0, capacity), directories: newDirectoryFilter(capacity)}
 	}
 	block, target := arena.blocks.GetValue(arena.open), t.objects.GetValue(owner)
 	target.detailsBlock, target.detailsOffset = arena.open, uint16(len(block.entries))
@@ -84,6 +86,7 @@ func (t *Table) addDetails(owner Index, name protocol.SealedName, attributes []b
 	block.entries = binary.LittleEndian.AppendUint16(block.entries, uint16(len(name)))
 	block.entries = binary.LittleEndian.AppendUint16(block.entries, uint16(len(attributes)))
 	block.entries = append(append(block.entries, name...), attributes...)
+	block.directories.addDirectories(name)
 	block.liveSize += size
 	arena.liveSize += size
 	if previous != 0 {
@@ -119,8 +122,7 @@ func (t *Table) compactBlock(index blockIndex) {
 	}
 	for offset := 0; block.liveSize > 0; {
 		name, attributes, size := parseDetails(block.entries[offset:])
-		owner := Index(binary.LittleEndian.Uint32(block.entries[offset:]))
-		if target := t.objects.GetValue(owner); target.detailsBlock == index && int(target.detailsOffset) == offset {
+		if owner, target := t.findOwner(index, offset); target != nil {
 			t.detachDetails(target)
 			t.addDetails(owner, name, attributes)
 		}
