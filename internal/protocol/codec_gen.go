@@ -9337,8 +9337,8 @@ func (z *ListCopies) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListRecords) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBytes(o, []byte(z.Prefix))
 	o = msgp.AppendBool(o, z.Shallow)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
@@ -9356,6 +9356,7 @@ func (z *ListRecords) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.Subdirectories[za0003]))
 	}
 	o = msgp.AppendInt(o, z.MaxRecordCount)
+	o = msgp.AppendBool(o, z.ListsUnreadable)
 	return
 }
 
@@ -9498,6 +9499,14 @@ func (z *ListRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ListsUnreadable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListsUnreadable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9512,7 +9521,7 @@ func (z *ListRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRecords) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len([]byte(z.Prefix)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ExcludedHolders) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Subdirectories) * (msgp.Uint32Size)) + msgp.IntSize
+	s = 1 + msgp.BytesPrefixSize + len([]byte(z.Prefix)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ExcludedHolders) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Subdirectories) * (msgp.Uint32Size)) + msgp.IntSize + msgp.BoolSize
 	return
 }
 
@@ -15854,8 +15863,8 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecordPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
 	for za0001 := range z.Records {
 		o, err = z.Records[za0001].MarshalMsg(o)
@@ -15879,6 +15888,10 @@ func (z *RecordPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.DocumentCounts)))
 	for za0005 := range z.DocumentCounts {
 		o = msgp.AppendInt(o, z.DocumentCounts[za0005])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RecoverableIndexes)))
+	for za0006 := range z.RecoverableIndexes {
+		o = msgp.AppendInt(o, z.RecoverableIndexes[za0006])
 	}
 	return
 }
@@ -16012,6 +16025,27 @@ func (z *RecordPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecoverableIndexes")
+			return
+		}
+		if cap(z.RecoverableIndexes) >= int(zb0007) {
+			z.RecoverableIndexes = (z.RecoverableIndexes)[:zb0007]
+		} else {
+			z.RecoverableIndexes = make([]int, zb0007)
+		}
+		for za0006 := range z.RecoverableIndexes {
+			z.RecoverableIndexes[za0006], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecoverableIndexes", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16034,7 +16068,7 @@ func (z *RecordPage) Msgsize() (s int) {
 	for za0002 := range z.Directories {
 		s += msgp.BytesPrefixSize + len([]byte(z.Directories[za0002]))
 	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.OverdueIndexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.DocumentCounts) * (msgp.IntSize))
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.OverdueIndexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.DocumentCounts) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.RecoverableIndexes) * (msgp.IntSize))
 	return
 }
 

@@ -105,6 +105,8 @@ type ListRecords struct {
 	Subdirectories []SegmentHash
 	// MaxRecordCount, if positive, ends a page once it has that many Records.
 	MaxRecordCount int
+	// ListsUnreadable selects the documents that can be neither read nor decoded without ExcludedHolders and the absent and retired peers. Only Start also applies.
+	ListsUnreadable bool
 }
 
 // MaxSubdirectoryCount is the largest length of ListRecords.Subdirectories.
@@ -148,6 +150,8 @@ type RecordPage struct {
 	OverdueIndexes []int
 	// DocumentCounts has the documents below each of Directories, among the IDs of this page. A leader of FormatBase sends none.
 	DocumentCounts []int
+	// RecoverableIndexes are those of the Records of ListsUnreadable that could be decoded if every peer returned that is not retired. Sorted.
+	RecoverableIndexes []int
 }
 
 // IsRecovering reports whether the page is incomplete because the recovery of its group is still running.
