@@ -1495,6 +1495,30 @@ func (z ChunkIndex) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ChunkPrefix) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, (z)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ChunkPrefix) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	bts, err = msgp.ReadExactBytes(bts, (z)[:])
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ChunkPrefix) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (14 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ClaimGenerations) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -1790,6 +1814,50 @@ func (z *Code) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Code) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CollectUploads) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendDuration(o, z.Elapsed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CollectUploads) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Elapsed, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Elapsed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CollectUploads) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize
 	return
 }
 
@@ -4709,6 +4777,41 @@ func (z *DirectorySnapshot) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z DiscardOrphanedChunks) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 0
+	o = append(o, 0x90)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DiscardOrphanedChunks) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DiscardOrphanedChunks) Msgsize() (s int) {
+	s = 1
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DiscardVersions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -4951,6 +5054,50 @@ func (z *EndDisputes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z EndDisputes) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *EndUpload) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBytes(o, (z.Upload)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EndUpload) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Upload)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Upload")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EndUpload) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (14 * (msgp.ByteSize))
 	return
 }
 
@@ -8289,8 +8436,8 @@ func (z *Label) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 43
-	o = append(o, 0xdc, 0x0, 0x2b)
+	// array header, size 45
+	o = append(o, 0xdc, 0x0, 0x2d)
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -8461,6 +8608,18 @@ func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Parity")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Uploads)))
+	for za0021 := range z.Uploads {
+		o, err = z.Uploads[za0021].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Uploads", za0021)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReleasedChunks)))
+	for za0022 := range z.ReleasedChunks {
+		o = msgp.AppendBytes(o, (z.ReleasedChunks[za0022])[:])
 	}
 	return
 }
@@ -9151,6 +9310,48 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0037 uint32
+		zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Uploads")
+			return
+		}
+		if cap(z.Uploads) >= int(zb0037) {
+			z.Uploads = (z.Uploads)[:zb0037]
+		} else {
+			z.Uploads = make([]StoredUpload, zb0037)
+		}
+		for za0021 := range z.Uploads {
+			bts, err = z.Uploads[za0021].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Uploads", za0021)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0038 uint32
+		zb0038, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReleasedChunks")
+			return
+		}
+		if cap(z.ReleasedChunks) >= int(zb0038) {
+			z.ReleasedChunks = (z.ReleasedChunks)[:zb0038]
+		} else {
+			z.ReleasedChunks = make([]ObjectID, zb0038)
+		}
+		for za0022 := range z.ReleasedChunks {
+			bts, err = msgp.ReadExactBytes(bts, (z.ReleasedChunks[za0022])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "ReleasedChunks", za0022)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9221,7 +9422,68 @@ func (z *LedgerSnapshot) Msgsize() (s int) {
 	for za0020 := range z.Disputes {
 		s += z.Disputes[za0020].Msgsize()
 	}
-	s += z.Monitors.Msgsize() + z.Parity.Msgsize()
+	s += z.Monitors.Msgsize() + z.Parity.Msgsize() + msgp.ArrayHeaderSize
+	for za0021 := range z.Uploads {
+		s += z.Uploads[za0021].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.ReleasedChunks) * (16 * (msgp.ByteSize)))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ListChunks) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Upload)[:])
+	o = msgp.AppendUint16(o, uint16(z.Start))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ListChunks) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Upload)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Upload")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint16
+			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+			z.Start = ChunkIndex(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ListChunks) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (14 * (msgp.ByteSize)) + msgp.Uint16Size
 	return
 }
 
@@ -10142,6 +10404,59 @@ func (z *LogSummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z LogSummary) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ManifestLink) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Upload)[:])
+	o = msgp.AppendInt(o, z.ChunkCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ManifestLink) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Upload)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Upload")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ChunkCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChunkCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ManifestLink) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (14 * (msgp.ByteSize)) + msgp.IntSize
 	return
 }
 
@@ -11542,6 +11857,130 @@ func (z *OfferRelayLeg) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z OfferRelayLeg) Msgsize() (s int) {
 	s = 1
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OpenUpload) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendBytes(o, (z.Upload)[:])
+	o = msgp.AppendBytes(o, (z.Object)[:])
+	o = msgp.AppendDuration(o, z.IdleTimeout)
+	o = msgp.AppendBytes(o, (z.ResumeKey)[:])
+	o = msgp.AppendBool(o, z.IsRenewal)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OpenUpload) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Upload)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Upload")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Object)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Object")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IdleTimeout, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IdleTimeout")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.ResumeKey)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ResumeKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRenewal, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRenewal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OpenUpload) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (14 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.DurationSize + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OpenedUpload) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBytes(o, (z.Upload)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OpenedUpload) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Upload)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Upload")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OpenedUpload) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (14 * (msgp.ByteSize))
 	return
 }
 
@@ -19479,8 +19918,8 @@ func (z StartDerivation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StoreItem) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBytes(o, (z.Object)[:])
 	o = msgp.AppendBytes(o, []byte(z.Name))
 	o = msgp.AppendBytes(o, z.Attributes)
@@ -19492,6 +19931,10 @@ func (z *StoreItem) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBytes(o, (z.Key)[:])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Chunks)))
+	for za0004 := range z.Chunks {
+		o = msgp.AppendUint16(o, uint16(z.Chunks[za0004]))
+	}
 	return
 }
 
@@ -19564,6 +20007,31 @@ func (z *StoreItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Chunks")
+			return
+		}
+		if cap(z.Chunks) >= int(zb0003) {
+			z.Chunks = (z.Chunks)[:zb0003]
+		} else {
+			z.Chunks = make([]ChunkIndex, zb0003)
+		}
+		for za0004 := range z.Chunks {
+			{
+				var zb0004 uint16
+				zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Chunks", za0004)
+					return
+				}
+				z.Chunks[za0004] = ChunkIndex(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -19578,7 +20046,7 @@ func (z *StoreItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StoreItem) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len([]byte(z.Name)) + msgp.BytesPrefixSize + len(z.Attributes) + msgp.Int64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Precondition.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len([]byte(z.Name)) + msgp.BytesPrefixSize + len(z.Attributes) + msgp.Int64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Precondition.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Chunks) * (msgp.Uint16Size))
 	return
 }
 
@@ -19751,6 +20219,108 @@ func (z *StoredStripe) Msgsize() (s int) {
 	for za0001 := range z.Columns {
 		s += z.Columns[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *StoredUpload) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendBytes(o, (z.Upload)[:])
+	o = msgp.AppendBytes(o, (z.Object)[:])
+	o = msgp.AppendUint64(o, uint64(z.Client))
+	o = msgp.AppendBytes(o, (z.ResumeKey)[:])
+	o = msgp.AppendDuration(o, z.IdleTimeout)
+	o = msgp.AppendDuration(o, z.IdleDuration)
+	o = msgp.AppendBool(o, z.WasActive)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StoredUpload) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Upload)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Upload")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Object)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Object")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Client")
+				return
+			}
+			z.Client = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.ResumeKey)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ResumeKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IdleTimeout, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IdleTimeout")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IdleDuration, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IdleDuration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WasActive, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WasActive")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *StoredUpload) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (14 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize
 	return
 }
 

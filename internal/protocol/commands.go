@@ -43,13 +43,15 @@ type PrepareHandoff struct {
 // StoreItem is one object of a PrepareStore.
 type StoreItem struct {
 	Object       ObjectID
-	Name         SealedName
+	Name         SealedName // Empty for a chunk.
 	Attributes   []byte
 	Size         int64
 	Digest       Digest
 	Precondition Precondition
 	// Key, if not zero, identifies the write across requests. The group applies at most one item with that key.
 	Key RequestID
+	// Chunks has the sorted indexes that a manifest lists. The commit requires them, and releases the others of its upload.
+	Chunks []ChunkIndex
 }
 
 // PrepareStore opens a transfer from a client. A higher Attempt cancels the

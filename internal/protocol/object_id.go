@@ -68,7 +68,7 @@ const (
 // UploadID identifies the chunks of one version of a large document within its group and collection.
 type UploadID uint32
 
-// ChunkIndex is the position of a chunk in its document.
+// ChunkIndex identifies a chunk within its upload. The manifest has their order.
 type ChunkIndex uint16
 
 // NewCollectionDocumentID returns the ID of a document of a collection. It retains 64 bits of nameHash,
@@ -106,7 +106,7 @@ func (id ObjectID) GetCollection() CollectionID { return CollectionID(id.getTag(
 // GetUpload returns the upload of a chunk.
 func (id ObjectID) GetUpload() UploadID { return UploadID(binary.BigEndian.Uint32(id[10:])) }
 
-// GetChunkIndex returns the position of a chunk.
+// GetChunkIndex returns the index of a chunk.
 func (id ObjectID) GetChunkIndex() ChunkIndex { return ChunkIndex(binary.BigEndian.Uint16(id[14:])) }
 
 // GetKind returns the kind of the object.
@@ -114,12 +114,23 @@ func (id ObjectID) GetKind() ObjectKind {
 	switch {
 	case id.IsParity():
 		return KindParity
-	case id.getTag()&chunkFlag != 0:
+	case id.IsChunk():
 		return KindChunk
 	default:
 		return KindDocument
 	}
 }
+
+// GetRotationKind returns KindParity or KindDocument. Chunks rotate, evacuate and count as load like documents.
+func (id ObjectID) GetRotationKind() ObjectKind {
+	if id.IsParity() {
+		return KindParity
+	}
+	return KindDocument
+}
+
+// IsChunk reports whether the object has KindChunk.
+func (id ObjectID) IsChunk() bool { return id.getTag()&chunkFlag != 0 }
 
 // IsParity reports whether the object has KindParity.
 func (id ObjectID) IsParity() bool { return string(id[2:2+len(parityMarker)]) == parityMarker }
@@ -128,6 +139,13 @@ func (id ObjectID) IsParity() bool { return string(id[2:2+len(parityMarker)]) ==
 func (id ObjectID) SkipParity() (next ObjectID) {
 	copy(next[:], id[:2+len(parityMarker)])
 	next[1+len(parityMarker)]++
+	return next
+}
+
+// SkipChunks is SkipParity for a chunk.
+func (id ObjectID) SkipChunks() (next ObjectID) {
+	copy(next[:], id[:2+len(tagMarker)])
+	next[1+len(tagMarker)]++
 	return next
 }
 

@@ -57,6 +57,8 @@ type LedgerSnapshot struct {
 	Disputes         []Dispute      // In object ID order. Empty before FormatVersioned.
 	Monitors         MonitorSet     // Zero before FormatVersioned.
 	Parity           ParitySnapshot // Zero before FormatVersioned.
+	Uploads          []StoredUpload // In the order of their prefixes. Empty before FormatVersioned.
+	ReleasedChunks   []ObjectID     // Sorted.
 }
 
 // ParitySnapshot is the part of a LedgerSnapshot that describes stripes. The parity objects are among the records.

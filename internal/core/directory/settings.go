@@ -56,7 +56,7 @@ func (s Settings) GetLoad(kind protocol.ObjectKind, byteCount int64) int64 {
 
 // GetBatchClass returns the class of the batches that may contain an object.
 func (s Settings) GetBatchClass(id protocol.ObjectID) protocol.BatchClass {
-	class := protocol.BatchClass{Kind: id.GetKind()}
+	class := protocol.BatchClass{Kind: id.GetRotationKind()}
 	if s.UsesParity() {
 		class.Slots.AddSlot(id.GetSlot())
 	}

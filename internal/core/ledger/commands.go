@@ -22,6 +22,7 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 	l.entryTime = entry.Time
 	l.records.ReleaseRecentHistories()
 	l.timeline.RecordCommand(l.applied, entry.Proposal)
+	defer l.uploads.FinishEntry(l.uploads.CountReleased())
 	switch command := entry.Command.Message.(type) {
 	case *protocol.PrepareHandoff:
 		return l.prepareHandoff(entry, command)
@@ -49,6 +50,14 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 		return l.abortTransfer(entry.Caller.ID, command)
 	case *protocol.Delete:
 		return l.deleteObject(command)
+	case *protocol.OpenUpload:
+		return l.uploads.OpenUpload(entry.Caller.ID, command)
+	case *protocol.EndUpload:
+		return l.uploads.EndUpload(entry.Caller.ID, command)
+	case *protocol.CollectUploads:
+		return l.uploads.CollectUploads(command)
+	case *protocol.DiscardOrphanedChunks:
+		return l.uploads.DiscardOrphanedChunks()
 	case *protocol.ReportDamage:
 		return l.recordDamage(entry.Caller.ID, command)
 	case *protocol.ConfirmWipes:
@@ -85,10 +94,12 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 // findConflictTest returns nil if command can change neither the location of a document nor the refusal to read one. A quorum read does not wait for such a command.
 func (l *Ledger) findConflictTest(command protocol.Message) statemachine.ConflictTest {
 	switch command := command.(type) {
-	case *protocol.PrepareHandoff, *protocol.PrepareStore, *protocol.Abort, *protocol.ConfirmWipes, *protocol.SetMonitors:
+	case *protocol.PrepareHandoff, *protocol.PrepareStore, *protocol.Abort, *protocol.ConfirmWipes, *protocol.SetMonitors, *protocol.OpenUpload:
 		return nil
 	case *protocol.PrepareDerivation, *protocol.RemoveParity, *protocol.ReleaseParity, *protocol.MarkHolders, *protocol.ClearFormerHolder:
 		return nil
+	case *protocol.EndUpload, *protocol.CollectUploads, *protocol.DiscardOrphanedChunks:
+		return protocol.ObjectID.IsChunk
 	case *protocol.DeclareFork:
 		if !command.AssumesFork {
 			return nil
@@ -96,12 +107,12 @@ func (l *Ledger) findConflictTest(command protocol.Message) statemachine.Conflic
 	case *protocol.Commit:
 		return func(id protocol.ObjectID) bool {
 			if pending := l.transfers.FindTransfer(command.Transfer); pending != nil {
-				return slices.Contains(pending.Objects, id)
+				return slices.Contains(pending.Objects, id) || id.IsChunk() && pending.IsStore() && slices.ContainsFunc(pending.Objects, isDocument)
 			}
 			return protocol.Position(command.Transfer) > l.applied
 		}
 	case *protocol.Delete:
-		return func(id protocol.ObjectID) bool { return command.Object == id }
+		return func(id protocol.ObjectID) bool { return command.Object == id || id.IsChunk() }
 	case *protocol.ReportDamage:
 		return func(id protocol.ObjectID) bool {
 			return slices.ContainsFunc(command.Copies, func(ref protocol.CopyRef) bool { return ref.Object == id })
@@ -109,6 +120,8 @@ func (l *Ledger) findConflictTest(command protocol.Message) statemachine.Conflic
 	}
 	return func(protocol.ObjectID) bool { return true }
 }
+
+func isDocument(id protocol.ObjectID) bool { return id.GetKind() == protocol.KindDocument }
 
 // DecodeCommand returns the contents of a Raft entry. An empty command gives the zero value.
 func DecodeCommand(command []byte) (*protocol.LogEntry, error) {

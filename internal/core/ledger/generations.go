@@ -50,6 +50,7 @@ func (l *Ledger) BeginGeneration(route protocol.GroupConfig, replaced protocol.G
 
 	l.applied, l.route, l.lastOutcome, l.disputes = route.Position, route, 0, nil
 	l.monitors = protocol.MonitorSet{}
+	l.uploads.BeginGeneration()
 	l.transfers.ResetPositions(route.Position)
 	lastCommand := l.timeline.GetLastCommand()
 	l.timeline.Reset(route.Position)

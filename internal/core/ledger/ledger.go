@@ -22,6 +22,7 @@ import (
 	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/ledger/timeline"
 	"custody/internal/core/ledger/transfers"
+	"custody/internal/core/ledger/uploads"
 	"custody/internal/protocol"
 )
 
@@ -35,6 +36,7 @@ type Ledger struct {
 	records   *records.Table
 	transfers *transfers.Table
 	stripes   *stripes.Table
+	uploads   *uploads.Table
 	requests  outcomes.Window // Of stores and deletes.
 	keys      outcomes.Window // Of the applied store items that have a key.
 	wipes     wipeList
@@ -56,6 +58,10 @@ func New(route protocol.GroupConfig) *Ledger {
 	l.transfers = transfers.NewTable(l.GetApplied)
 	l.stripes, l.records = stripes.NewTables(stripes.Ledger{
 		Transfers: l.transfers, GetApplied: l.GetApplied, GetEntryTime: func() protocol.Timestamp { return l.entryTime }, ReleaseCopy: l.releaseCopy,
+	})
+	l.uploads = uploads.NewTable(uploads.Ledger{
+		Records: l.records, Transfers: l.transfers, Stripes: l.stripes, GetApplied: l.GetApplied, GetGroupConfig: l.GetGroupConfig, GetFormat: l.GetFormat,
+		GetRecovery: l.GetRecovery, GetDisputes: l.GetDisputes, NewClosedError: l.newClosedError, CheckPrecondition: l.checkPrecondition, RemoveObject: l.removeObject,
 	})
 	l.timeline.Reset(l.applied)
 	if l.applied.GetGeneration() > 0 {
@@ -105,6 +111,9 @@ func (l *Ledger) GetTransfers() *transfers.Table { return l.transfers }
 
 // GetStripes returns the stripes, and the holders that are marked as missing.
 func (l *Ledger) GetStripes() *stripes.Table { return l.stripes }
+
+// GetUploads returns the open uploads and the released chunks.
+func (l *Ledger) GetUploads() *uploads.Table { return l.uploads }
 
 // GetTimeline returns what identifies the applied entries.
 func (l *Ledger) GetTimeline() *timeline.Timeline { return &l.timeline }

@@ -20,7 +20,7 @@ func (l *Ledger) GetRecord(id protocol.ObjectID) (protocol.Record, *protocol.Err
 			"group %d has no record of object %s, but peer %s reports a copy, so its witnesses may have been restored: the administrator must run 'custody status'",
 			l.route.Group, id, l.disputes.FindHolder(id))
 	}
-	if found == nil {
+	if found == nil || l.uploads.IsReleased(id) {
 		return protocol.Record{}, protocol.NewError(protocol.CodeNotFound, "object %s does not exist", id)
 	}
 	return l.records.BuildRecord(found), nil
@@ -30,7 +30,7 @@ func (l *Ledger) GetRecord(id protocol.ObjectID) (protocol.Record, *protocol.Err
 func (l *Ledger) GetProtectedRecord(id protocol.ObjectID) (protocol.Record, *protocol.Error) {
 	record, err := l.GetRecord(id)
 	if err == nil {
-		l.stripes.DescribeProtection(l.records.FindObject(id), &record, nil)
+		l.uploads.DescribeProtection(l.records.FindObject(id), &record, nil)
 	}
 	return record, err
 }

@@ -43,6 +43,7 @@ func (l *Ledger) encodeSections() []byte {
 		l.recovery.WriteSnapshot(snapshot)
 	}
 	l.transfers.WriteSnapshot(snapshot)
+	l.uploads.WriteSnapshot(snapshot)
 	snapshot.Parity = l.stripes.CreateSnapshot()
 	return protocol.Encode(snapshot)
 }
@@ -54,6 +55,7 @@ func (l *Ledger) readSections(snapshot *protocol.LedgerSnapshot) error {
 	l.keys.Restore(snapshot.KeyOutcomes, snapshot.KeyHorizon)
 	l.wipes.unconfirmed = snapshot.Wipes
 	l.timeline.ReadSnapshot(snapshot)
+	l.uploads.ReadSnapshot(snapshot)
 	l.disputes, l.monitors = snapshot.Disputes, snapshot.Monitors
 	if l.applied.GetGeneration() > 0 {
 		l.recovery = l.getRecoveryOrEmpty()

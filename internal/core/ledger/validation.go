@@ -5,6 +5,7 @@ import (
 
 	"custody/internal/core/ledger/recoverystate"
 	"custody/internal/core/ledger/stripes"
+	"custody/internal/core/ledger/uploads"
 	"custody/internal/protocol"
 )
 
@@ -25,7 +26,12 @@ func Validate(caller protocol.Caller, command protocol.Command, isLocal func(pro
 		}
 		return checkCount(len(command.Objects), protocol.MaxBatchCount)
 	case *protocol.Delete:
+		if command.Object.IsChunk() {
+			return newInvalidError("object %s is a chunk, which only the delete of its document removes", command.Object)
+		}
 		return cmp.Or(checkGroup(command.Object, isLocal), CheckDocumentID(command.Object))
+	case *protocol.OpenUpload:
+		return cmp.Or(uploads.ValidateUpload(command), checkGroup(command.Object, isLocal), checkGroup(command.Upload.GetChunkID(0), isLocal))
 	case *protocol.ReleaseParity:
 		return checkCount(len(command.Copies), protocol.MaxCopyRefCount)
 	case *protocol.PrepareDerivation:
@@ -64,7 +70,7 @@ func Validate(caller protocol.Caller, command protocol.Command, isLocal func(pro
 	case *protocol.DiscardVersions:
 		return checkCount(len(command.Versions), protocol.MaxBatchCount)
 	case *protocol.Describe:
-		return cmp.Or(checkDetails(command.Name, command.Attributes), CheckDocumentID(command.Object))
+		return cmp.Or(checkDetails(command.Object, command.Name, command.Attributes), CheckDocumentID(command.Object))
 	default:
 		return nil
 	}
@@ -89,7 +95,7 @@ func validateItems(items []protocol.StoreItem, isLocal func(protocol.ObjectID) b
 		if err := cmp.Or(checkGroup(item.Object, isLocal), CheckDocumentID(item.Object)); err != nil {
 			return err
 		}
-		if err := checkDetails(item.Name, item.Attributes); err != nil {
+		if err := cmp.Or(checkDetails(item.Object, item.Name, item.Attributes), uploads.ValidateChunkList(item)); err != nil {
 			return err
 		}
 		if item.Size < 0 || item.Size > protocol.MaxObjectSize {
@@ -106,8 +112,11 @@ func validateItems(items []protocol.StoreItem, isLocal func(protocol.ObjectID) b
 	return nil
 }
 
-func checkDetails(name protocol.SealedName, attributes []byte) *protocol.Error {
-	if len(name) == 0 || len(name) > protocol.MaxSealedNameSize {
+func checkDetails(id protocol.ObjectID, name protocol.SealedName, attributes []byte) *protocol.Error {
+	if id.IsChunk() && len(name) > 0 {
+		return newInvalidError("chunk %s has a sealed name of %d bytes, expected none", id, len(name))
+	}
+	if len(name) == 0 && !id.IsChunk() || len(name) > protocol.MaxSealedNameSize {
 		return newInvalidError("sealed name has %d bytes, expected 1 to %d", len(name), protocol.MaxSealedNameSize)
 	}
 	if len(attributes) > protocol.MaxAttributesSize {
@@ -147,6 +156,8 @@ func (l *Ledger) CheckCommand(command protocol.Command) *protocol.Error {
 	switch command := command.(type) {
 	case *protocol.Delete:
 		return l.checkToken(command.Token)
+	case *protocol.PrepareStore:
+		return l.uploads.CheckItemFormats(command.Items)
 	case *protocol.MergeSurvivor:
 		return cmp.Or(l.getRecoveryOrEmpty().CheckCommand(command), l.checkMergeFormat(command))
 	case *protocol.Adopt, *protocol.RecordProgress, *protocol.DiscardVersions, *protocol.FinishRecovery:

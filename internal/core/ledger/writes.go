@@ -44,8 +44,8 @@ func (l *Ledger) prepareStore(entry *protocol.LogEntry, command *protocol.Prepar
 			opened.Codes[index] = protocol.CodeAlreadyApplied
 		case l.keys.HasUndecidedOutcome(item.Key):
 			opened.Codes[index] = protocol.CodeOutcomeUnknown
-		case item.Precondition.Condition != protocol.ConditionNone || l.recovery.IsClosed() || len(l.disputes) > 0: // Otherwise the lookup can be saved.
-			opened.Codes[index] = l.checkPrecondition(item.Object, l.records.FindObject(item.Object), item.Precondition)
+		case item.Precondition.Condition != protocol.ConditionNone || l.recovery.IsClosed() || len(l.disputes) > 0 || l.uploads.IsChunked(&item): // Otherwise the lookup can be saved.
+			opened.Codes[index] = l.uploads.CheckItem(opened.Sender, &item, l.records.FindObject(item.Object))
 		}
 	}
 	var written []protocol.ObjectID
@@ -118,7 +118,7 @@ func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *records.Object
 func (l *Ledger) commitStoreItem(pending *transfers.Transfer, index int, commit protocol.EpochRecord, outcome *protocol.Outcome) protocol.Code {
 	item, label := &pending.Items[index], pending.GetStoreLabel(index)
 	target := l.records.FindObject(item.Object)
-	if code := l.checkPrecondition(item.Object, target, item.Precondition); code != protocol.CodeOK {
+	if code := l.uploads.CheckItem(pending.Sender, item, target); code != protocol.CodeOK {
 		return code
 	}
 	switch {
@@ -129,11 +129,13 @@ func (l *Ledger) commitStoreItem(pending *transfers.Transfer, index int, commit 
 		return protocol.CodeSuperseded
 	default:
 		outcome.KeptHolder = outcome.KeptHolder || l.records.GetHolder(target) == pending.Receiver
+		l.uploads.ReleaseChunks(target)
 		l.recovery.RecordOverwrite(target.Label)
 		l.releaseCopy(target)
 	}
 	l.records.SetDetails(target, item.Name, item.Attributes)
 	l.beginEpoch(target, label, commit)
+	l.uploads.UpdateUpload(item)
 	if item.Key != (protocol.RequestID{}) {
 		l.keys.RecordOutcome(item.Key, l.applied, &protocol.Outcome{Transfer: pending.ID})
 	}
@@ -159,21 +161,27 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 			return protocol.NewError(protocol.CodeOverloaded,
 				"the delete would leave other documents with too few spare shards for the loss of %d holders, so it waits for the repair of their parity: if that lasts, see 'custody status'", stripes.MinSpareCount)
 		}
-		var deleted *protocol.Label
-		nextVersion := protocol.Version(l.transfers.GetFirstUndecided())
-		if target != nil {
-			deleted = new(target.Label)
-			l.releaseCopy(target)
-			// An older pending store would recreate the object with a lower version.
-			l.transfers.CancelItems(protocol.TransferID(deleted.Version), func(item *protocol.StoreItem) bool { return item.Object == command.Object })
-			l.records.RemoveObject(target)
-		}
-		l.recovery.RecordDelete(command, deleted, nextVersion)
-		l.lastOutcome = l.applied
+		l.removeObject(command, target)
 	}
 	outcome := &protocol.Outcome{Codes: []protocol.Code{code}}
 	l.requests.RecordOutcome(command.Token.Request, l.applied, outcome)
 	return outcome
+}
+
+// removeObject applies a delete that has passed its checks. target is nil if the object has no record.
+func (l *Ledger) removeObject(command *protocol.Delete, target *records.Object) {
+	var deleted *protocol.Label
+	nextVersion := protocol.Version(l.transfers.GetFirstUndecided())
+	if target != nil {
+		deleted = new(target.Label)
+		l.uploads.ReleaseChunks(target)
+		l.releaseCopy(target)
+		// An older pending store would recreate the object with a lower version.
+		l.transfers.CancelItems(protocol.TransferID(deleted.Version), func(item *protocol.StoreItem) bool { return item.Object == command.Object })
+		l.records.RemoveObject(target)
+	}
+	l.recovery.RecordDelete(command, deleted, nextVersion)
+	l.lastOutcome = l.applied
 }
 
 // Only the leader calls the following methods. They change what it proposes, and so leave the effect of a stored entry alone.

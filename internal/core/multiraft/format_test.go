@@ -58,6 +58,7 @@ var (
 		&protocol.RaiseFormat{Version: protocol.FormatVersioned}, &protocol.SetMonitors{Peers: []protocol.PeerID{5, 6, 7}},
 	}}
 	parityFixture = fixture{"testdata/v1/parity_record", "testdata/v1/parity_ledger", listParityCommands()}
+	uploadFixture = fixture{"testdata/v1/upload_record", "testdata/v1/upload_ledger", listUploadCommands()}
 	raiseFixture  = fixture{"testdata/v1/raise_record", "testdata/v1/raise_ledger", []protocol.Command{
 		&protocol.RaiseFormat{Version: protocol.FormatVersioned}, &protocol.RaiseFormat{Version: protocol.FormatBase},
 	}}
@@ -118,6 +119,26 @@ func listParityCommands() []protocol.Command {
 		&protocol.ReleaseParity{Copies: []protocol.CopyRef{{Object: encoding.Objects[0].Object, Transfer: encoding.Transfer}}},
 		&protocol.MarkHolders{Missing: []protocol.PeerID{1}}, &protocol.MarkHolders{Elapsed: 9},
 		&protocol.PrepareDerivation{Encoder: 1, GroupCount: 1, Stripes: []protocol.StripePlan{{ID: 7, ParitySlots: 0b110}}},
+	}
+}
+
+// listUploadCommands publishes one of the two chunks of upload 1, ends upload 2, and leaves upload 3 idle.
+func listUploadCommands() []protocol.Command {
+	document := protocol.ObjectID{1}
+	newOpen := func(id protocol.UploadID) *protocol.OpenUpload {
+		return &protocol.OpenUpload{Upload: protocol.NewChunkID(document, 1, id, 0).GetChunkPrefix(), Object: document, IdleTimeout: protocol.MaxUploadTimeout}
+	}
+	newStore := func(id byte, items ...protocol.StoreItem) *protocol.PrepareStore {
+		return &protocol.PrepareStore{Token: protocol.WriteToken{Request: protocol.RequestID{id}, Since: protocol.NewPosition(1, BootstrapIndex)}, Items: items, Receiver: 1}
+	}
+	link := protocol.ManifestLink{Upload: newOpen(1).Upload, ChunkCount: 1}
+	return []protocol.Command{
+		&protocol.RaiseFormat{Version: protocol.FormatVersioned}, &protocol.FinishRecovery{}, newOpen(1), newOpen(2), newOpen(3),
+		newStore(1, protocol.StoreItem{Object: link.Upload.GetChunkID(0)}, protocol.StoreItem{Object: link.Upload.GetChunkID(1)}),
+		&protocol.Commit{Transfer: getFixtureTransfer(5), IsVerified: true},
+		newStore(2, protocol.StoreItem{Object: document, Name: []byte("name"), Attributes: link.AppendTo(nil), Chunks: []protocol.ChunkIndex{1}}),
+		&protocol.Commit{Transfer: getFixtureTransfer(7), IsVerified: true},
+		&protocol.EndUpload{Upload: newOpen(2).Upload}, &protocol.CollectUploads{Elapsed: 5}, &protocol.CollectUploads{Elapsed: 9}, &protocol.DiscardOrphanedChunks{},
 	}
 }
 
@@ -222,6 +243,13 @@ func TestRecordOfParityReplaysToItsSnapshot(t *testing.T) {
 	}
 }
 
+func TestRecordOfUploadsReplaysToItsSnapshot(t *testing.T) {
+	replayed := uploadFixture.replayRecord(t)
+	if count, open := replayed.GetRecords().GetChunkCount(), replayed.GetUploads().ListUploads(); count != 1 || len(open) != 1 || open[0].IdleDuration != 9 {
+		t.Errorf("the snapshot has %d chunks and the uploads %+v, expected 1 chunk and 1 upload that has been idle for 9 ns", count, open)
+	}
+}
+
 func TestRecordOfForkReplaysToItsSnapshot(t *testing.T) { forkFixture.replayRecord(t) }
 
 func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
@@ -235,7 +263,7 @@ func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 
 func TestFixtureHasEveryCommand(t *testing.T) {
 	isCovered := map[string]bool{}
-	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands, raiseFixture.commands, forkFixture.commands, disputeFixture.commands, monitorFixture.commands, parityFixture.commands) {
+	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands, raiseFixture.commands, forkFixture.commands, disputeFixture.commands, monitorFixture.commands, parityFixture.commands, uploadFixture.commands) {
 		isCovered[protocol.GetMessageName(command)] = true
 	}
 	for _, message := range protocol.CreateEmptyMessages() {

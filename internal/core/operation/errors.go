@@ -41,6 +41,8 @@ func newWriteError(code protocol.Code, precondition protocol.Precondition) error
 		return protocol.NewError(protocol.CodeUnreachable, "the receiver did not get the whole document intact")
 	case code == protocol.CodeOverloaded:
 		return protocol.NewError(code, "other documents need this one as a shard, so the overwrite waits for the repair of their parity: if that lasts, see 'custody status'")
+	case code == protocol.CodeMissing:
+		return protocol.NewError(code, "the upload has ended or has lost a chunk, so the document is unchanged: store it again")
 	case code == protocol.CodeNotFound:
 		return protocol.NewError(code, "the document does not exist")
 	case code == protocol.CodeOutcomeUnknown:

@@ -122,6 +122,14 @@ func (l *LoadSample) GetArchiveShare(kind protocol.ObjectKind, own protocol.Load
 	return byteCount / max(storage, 1)
 }
 
+// GetMeanByteCount returns the mean load of the sampled peers, or 0. Unlike the estimate of one group, it includes the large documents of all others.
+func (l *LoadSample) GetMeanByteCount() (byteCount int64) {
+	for _, peer := range l.peers {
+		byteCount += peer.load.ByteCount
+	}
+	return byteCount / int64(max(len(l.peers), 1))
+}
+
 // ScaleFairLoad returns the mean load if only this peer and the sampled ones with at least fairByteCount of storage hold objects.
 func (l *LoadSample) ScaleFairLoad(fairLoad int, fairByteCount int64) int {
 	largeCount := 1

@@ -51,6 +51,7 @@ type leadership struct {
 	planner    *parityPlanner
 	detector   *absenceDetector
 	monitors   *monitorUpdater
+	uploads    *uploadCollector
 }
 
 func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserver {
@@ -70,6 +71,7 @@ func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserv
 		planner:       newParityPlanner(shared, newDeriver(shared, s.searchHistory)),
 		detector:      newAbsenceDetector(shared),
 		monitors:      newMonitorUpdater(shared),
+		uploads:       &uploadCollector{leaderContext: shared, idleSince: s.reactor.GetNow()},
 	}
 	s.leaderships[shared.group] = l
 	if s.leadershipObserver != nil {
@@ -88,6 +90,7 @@ func (l *leadership) HandleTick() {
 	l.supervisor.superviseHolders()
 	l.notifier.notifyHolders()
 	l.detector.handleTick()
+	l.uploads.collectUploads()
 	l.planner.handleTick()
 	l.events.expireEvents()
 }

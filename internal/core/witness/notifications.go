@@ -127,7 +127,7 @@ func (n *notifier) continueScan(scan *notificationScan) {
 		return
 	}
 	n.isScanning = !n.leader.GetLedger().GetRecords().ScanCopies(&scan.cursor, func(held records.HeldCopy) {
-		if list := scan.selectList(held, held.Ref.Object.GetKind()); list != nil {
+		if list := scan.selectList(held, held.Ref.Object.GetRotationKind()); list != nil {
 			list[held.Holder] = append(list[held.Holder], held.Ref)
 		}
 	})

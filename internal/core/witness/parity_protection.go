@@ -78,8 +78,9 @@ func (p *parityPlanner) awaitProtection(query *protocol.AwaitProtection) protoco
 		if _, err := p.leader.GetLedger().GetRecord(ref.Object); err != nil && err.Code != protocol.CodeNotFound {
 			return err
 		}
-		reply.States[index] = p.getStripes().GetProtection(ref)
-		if document := p.leader.GetLedger().GetRecords().FindObject(ref.Object); reply.States[index] == protocol.ProtectionPending {
+		var pending []*records.Object
+		reply.States[index], pending = p.getProtection(ref)
+		for _, document := range pending {
 			hasConcentrated = hasConcentrated || isConcentrated(p.getStripes(), document)
 			if document.Stripe == 0 {
 				unstriped = append(unstriped, document)
@@ -100,6 +101,24 @@ func (p *parityPlanner) awaitProtection(query *protocol.AwaitProtection) protoco
 		}
 	}
 	return reply
+}
+
+// getProtection returns the worst state among a version and its chunks, and those of them that are pending.
+func (p *parityPlanner) getProtection(ref protocol.CopyRef) (state protocol.ProtectionState, pending []*records.Object) {
+	stored := p.leader.GetLedger().GetRecords()
+	if state = p.getStripes().GetProtection(ref); state == protocol.ProtectionReplaced {
+		return state, nil
+	}
+	parts, isComplete := stored.ListParts(stored.FindObject(ref.Object))
+	for _, part := range parts {
+		switch partState := p.getStripes().GetProtection(part.Label.GetRef()); {
+		case !isComplete || partState == protocol.ProtectionStranded:
+			return protocol.ProtectionStranded, nil
+		case partState == protocol.ProtectionPending:
+			state, pending = partState, append(pending, part)
+		}
+	}
+	return state, pending
 }
 
 // isConcentrated reports whether the parity of a protected document has been dispersed as far as it will be, and one holder can still take too much of it.

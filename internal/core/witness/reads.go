@@ -64,6 +64,8 @@ func (r *reader) answerQuery(caller protocol.Caller, query protocol.Message, rep
 		r.answerConfirmed(reply, func() protocol.Message { return r.getDerivation(caller.ID, request.Transfer) })
 	case *protocol.ConfirmColumns:
 		r.answerConfirmed(reply, func() protocol.Message { return r.confirmColumns(caller.ID, request) })
+	case *protocol.ListChunks:
+		r.answerConfirmed(reply, func() protocol.Message { return selectReply(r.leader.GetLedger().GetUploads().ListChunks(request)) })
 	case *protocol.ListRecords:
 		r.answerConfirmed(reply, func() protocol.Message {
 			query := *request

@@ -11,15 +11,18 @@ import (
 // GetObjectCount returns the number of records, which includes the parity objects.
 func (t *Table) GetObjectCount() int { return t.index.Len() }
 
-// GetDocumentCount is GetObjectCount without the parity objects.
-func (t *Table) GetDocumentCount() int { return t.index.Len() - t.parityCount }
+// GetDocumentCount is GetObjectCount without the parity objects and the chunks.
+func (t *Table) GetDocumentCount() int { return t.index.Len() - t.parityCount - t.chunkCount }
+
+// GetNamelessCount returns the number of documents that a recovery has adopted and not yet described.
+func (t *Table) GetNamelessCount() int { return t.GetDocumentCount() - t.namedCount }
 
 // GetUnrecoveredCount returns the number of documents whose damage is CodeUnrecovered.
 func (t *Table) GetUnrecoveredCount() int64 { return t.unrecoveredCount }
 
 // GetMeanDocumentSize returns the mean size of the current copies of documents, and at least 1.
 func (t *Table) GetMeanDocumentSize() int64 {
-	return max(1, (t.byteCount-t.parityByteCount)/int64(max(1, t.GetDocumentCount())))
+	return max(1, (t.byteCount-t.parityByteCount-t.chunkByteCount)/int64(max(1, t.GetDocumentCount())))
 }
 
 // GetParityByteCount returns the size of all parity objects.
@@ -87,7 +90,7 @@ func (t *Table) HasUnrecoveredRecord(holder protocol.PeerID) bool {
 	if t.unrecoveredCount == 0 || !t.hasHistory(func(shared *sharedHistory) bool { return shared.damagedCount > 0 && shared.getHolder() == holder }) {
 		return false
 	}
-	for current := range t.IterateDocuments(protocol.ObjectID{}) {
+	for current := range t.IterateContents(protocol.ObjectID{}) {
 		if current.Damage == protocol.CodeUnrecovered && t.GetHolder(current) == holder {
 			return true
 		}
@@ -98,7 +101,7 @@ func (t *Table) HasUnrecoveredRecord(holder protocol.PeerID) bool {
 // Summarize returns the fields of a GroupStatus that describe records.
 // An object is overdue once it has had one holder for longer than maxHoldDuration.
 func (t *Table) Summarize(includesHolders bool, now protocol.Timestamp, maxHoldDuration time.Duration) *protocol.GroupStatus {
-	status := &protocol.GroupStatus{NamelessCount: int64(t.GetDocumentCount() - t.namedCount)}
+	status := &protocol.GroupStatus{NamelessCount: int64(t.GetNamelessCount())}
 	holderIndexes := map[protocol.PeerID]int{}
 	var total protocol.HolderLoad
 	for shared, kind := range t.iterateHistories {

@@ -26,7 +26,7 @@ type Object struct {
 	detailsBlock  blockIndex   // Zero if the record has neither a name nor attributes.
 	detailsOffset uint16
 	Damage        protocol.Code
-	kind          protocol.ObjectKind // Of Label.Object.
+	kind          protocol.ObjectKind // The rotation kind of Label.Object.
 }
 
 // Index identifies an Object within its table. Zero stands for none.
@@ -55,7 +55,7 @@ type indexEntry struct {
 type Table struct {
 	index     *btree.BTreeG[indexEntry]
 	objects   slab.Slab[Index, Object]
-	histories [protocol.KindParity + 1]historyTable // By kind, which keeps the totals of documents apart.
+	histories [protocol.KindParity + 1]historyTable // By rotation kind, which keeps the totals of parity apart.
 	details   detailsArena
 	observer  Observer
 
@@ -63,7 +63,9 @@ type Table struct {
 	namedCount       int
 	parityCount      int
 	parityByteCount  int64
-	unrecoveredCount int64 // Of documents.
+	chunkCount       int
+	chunkByteCount   int64
+	unrecoveredCount int64 // Of documents and chunks.
 
 	// These fields are not replicated state.
 	commitObserver func(protocol.Event)
@@ -126,14 +128,28 @@ func (t *Table) IterateObjects(start protocol.ObjectID) iter.Seq[*Object] {
 	}
 }
 
-// IterateDocuments is IterateObjects without the parity objects. Those of one group have adjacent IDs, so one search skips them all.
+// IterateDocuments is IterateObjects without the parity objects and the chunks.
 func (t *Table) IterateDocuments(start protocol.ObjectID) iter.Seq[*Object] {
+	return t.iterateWithoutParity(start, false)
+}
+
+// IterateContents is IterateObjects without the parity objects.
+func (t *Table) IterateContents(start protocol.ObjectID) iter.Seq[*Object] {
+	return t.iterateWithoutParity(start, true)
+}
+
+// iterateWithoutParity skips each kind in one search, because its objects in one group have adjacent IDs.
+func (t *Table) iterateWithoutParity(start protocol.ObjectID, includesChunks bool) iter.Seq[*Object] {
 	return func(yield func(*Object) bool) {
 		for next, hasNext := start, true; hasNext; {
 			hasNext = false
 			for current := range t.IterateObjects(next) {
 				if current.kind == protocol.KindParity {
 					next, hasNext = current.Label.Object.SkipParity(), true
+					break
+				}
+				if !includesChunks && current.Label.Object.IsChunk() {
+					next, hasNext = current.Label.Object.SkipChunks(), true
 					break
 				}
 				if !yield(current) {
@@ -170,6 +186,10 @@ func (t *Table) addToTotals(source *Object, sign int32) {
 	if source.Damage != protocol.CodeOK {
 		shared.damagedCount += sign
 	}
+	if source.Label.Object.IsChunk() {
+		t.chunkCount += int(sign)
+		t.chunkByteCount += size
+	}
 	if source.kind == protocol.KindParity {
 		t.parityCount += int(sign)
 		t.parityByteCount += size
@@ -182,7 +202,7 @@ func (t *Table) addToTotals(source *Object, sign int32) {
 func (t *Table) InsertObject(record protocol.Record) *Object {
 	entry := t.newSearchKey(record.Label.Object)
 	entry.object = t.objects.AllocateValue()
-	inserted, kind := t.objects.GetValue(entry.object), record.Label.Object.GetKind()
+	inserted, kind := t.objects.GetValue(entry.object), record.Label.Object.GetRotationKind()
 	*inserted = Object{
 		Label: record.Label, Epoch: record.Epoch, Damage: record.Damage, kind: kind,
 		history: t.histories[kind].internHistory(&history{epochs: record.History, heldSince: record.HeldSince}),

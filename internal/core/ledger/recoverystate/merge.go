@@ -149,7 +149,7 @@ func (t *versionTable) listEndedVersions(id protocol.ObjectID, previous []protoc
 }
 
 func (t *versionTable) listRecordedIDs(page *protocol.MergeSurvivor) (ids []protocol.ObjectID) {
-	for current := range t.ledger.Records.IterateDocuments(page.Start) {
+	for current := range t.ledger.Records.IterateContents(page.Start) {
 		if !isInPage(page, current.Label.Object) {
 			break
 		}

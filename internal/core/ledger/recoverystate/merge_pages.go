@@ -79,7 +79,7 @@ func (t *versionTable) listPageObjects() (sorted []*protocol.SurvivorObject) {
 		}
 		return objects[id]
 	}
-	for current := range t.ledger.Records.IterateDocuments(protocol.ObjectID{}) {
+	for current := range t.ledger.Records.IterateContents(protocol.ObjectID{}) {
 		getObject(current.Label.Object).Record = t.ledger.Records.BuildRecord(current)
 	}
 	for _, survivor := range t.ledger.Stripes.ListSurvivorStripes() {
@@ -138,7 +138,7 @@ func listPageVersions(page *protocol.MergeSurvivor) versionsByObject {
 // ValidateMergePage checks a page before it is proposed. isLocal reports whether an object belongs to the group,
 // and checkDetails checks the limits of a name and its attributes.
 func ValidateMergePage(
-	caller protocol.Caller, page *protocol.MergeSurvivor, isLocal func(protocol.ObjectID) bool, checkDetails func(protocol.SealedName, []byte) *protocol.Error,
+	caller protocol.Caller, page *protocol.MergeSurvivor, isLocal func(protocol.ObjectID) bool, checkDetails func(protocol.ObjectID, protocol.SealedName, []byte) *protocol.Error,
 ) (err *protocol.Error) {
 	if page.Witness.Peer != caller.ID {
 		return protocol.NewError(protocol.CodeInvalid, "Witness names peer %s, expected the caller %s", page.Witness.Peer, caller.ID)
@@ -152,7 +152,7 @@ func ValidateMergePage(
 		case len(record.Name)+len(record.Attributes) == 0:
 			return nil
 		default:
-			return checkDetails(record.Name, record.Attributes)
+			return checkDetails(id, record.Name, record.Attributes)
 		}
 	}
 	for _, known := range page.Objects {
