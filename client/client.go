@@ -10,6 +10,7 @@ import (
 	"custody/internal/access/sealing"
 	"custody/internal/core/operation"
 	"custody/internal/network/session"
+	"custody/internal/protocol"
 )
 
 // DefaultTimeout is the default of Options.Timeout.
@@ -71,7 +72,8 @@ func OpenAndRun(ctx context.Context, profilePath string, options Options, run fu
 		return wrapError("open", profilePath, err)
 	}
 	defer c.Close()
-	if !c.profile.HasSignedKeyCheck() { // No call may use a key that the peers have yet to confirm.
+	// No call may use a key that the peers have yet to confirm, and an administrator gets the keys of the collections from them.
+	if !c.profile.HasSignedKeyCheck() || c.session.GetSelf().Role == protocol.RoleAdministrator {
 		if err := c.awaitConnection(ctx); err != nil {
 			return wrapError("open", profilePath, err)
 		}
@@ -96,7 +98,7 @@ func startClient(profilePath string, options Options) (*Client, error) {
 	if err != nil {
 		return nil, classifyProfileError(err)
 	}
-	connection, err := session.Start(&loaded.Membership, session.Options{})
+	connection, err := session.Start(&loaded.Membership, session.Options{Keyrings: loaded.ListKeyrings()})
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +135,7 @@ func classifyProfileError(err error) error {
 // NewFromSession returns a Client that shares an open session, which Close leaves open.
 // It serves the commands of this module; other programs use Open.
 func NewFromSession(connection *session.Session, sealingKey []byte, options Options) (*Client, error) {
-	keys, err := sealing.NewKeychain(sealingKey, &sealing.Collections{})
+	keys, err := sealing.NewKeychain(sealingKey, connection.GetCollections())
 	if err != nil {
 		return nil, err
 	}
@@ -143,6 +145,7 @@ func NewFromSession(connection *session.Session, sealingKey []byte, options Opti
 	c.link.getReceivedByteCount = func() uint64 { return connection.GetStatistics().ReceivedByteCount }
 	c.windows = newDownloadWindows(c.link.getReceivedByteCount)
 	config := operation.Config{Uploader: uploader{c}, Role: connection.GetSelf().Role, WriteTimeout: options.Timeout, HolderCacheSize: holderCacheSize}
+	config.Collections = connection.GetSelf().Collections
 	config.Reactor, config.Table, config.Router = connection.GetCore()
 	c.operations = operation.NewClient(config)
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"custody/internal/core/operation"
+	"custody/internal/protocol"
 )
 
 // DeleteOptions are the optional parameters of Delete.
@@ -37,7 +38,7 @@ func (c *Client) deleteObject(ctx context.Context, object target, options Delete
 	}
 	defer token.releaseLock()
 	if token.deletion == nil {
-		token.deletion = &operation.Deletion{Object: object.id, Key: token.deriveKey(object.id, deletionDomain)}
+		token.deletion = &operation.Deletion{Object: object.id, Name: c.sealAmbiguousName(object), Key: token.deriveKey(object.id, deletionDomain)}
 	}
 	if !token.deletion.IsSent() {
 		if err := c.checkActive(ctx); err != nil {
@@ -45,7 +46,11 @@ func (c *Client) deleteObject(ctx context.Context, object target, options Delete
 		}
 	}
 	token.deletion.Precondition, token.deletion.IgnoresAbsence = options.Precondition.value, options.IgnoreAbsence
-	return addContextError(ctx, c.runDeletion(ctx, token.deletion))
+	err = addContextError(ctx, c.runDeletion(ctx, token.deletion))
+	if err == nil && options.IgnoreAbsence && object.id.GetCollection() == protocol.NoCollection { // The name may have seemed absent only under the wrong keys.
+		return c.keys.SelectByName(object.name).CheckAccess()
+	}
+	return c.explainAbsence(object.name, err)
 }
 
 func (c *Client) runDeletion(ctx context.Context, deletion *operation.Deletion) error {

@@ -41,6 +41,9 @@ func (c *Client) openDocument(ctx context.Context, object target, options GetOpt
 	if err := c.checkAccess(object.name); err != nil {
 		return nil, err
 	}
+	if c.IsWriteOnly() {
+		return nil, errWriteOnly
+	}
 	if options.Length < 0 {
 		return nil, protocol.NewError(CodeInvalid, "Length is %d, expected at least 0", options.Length)
 	}
@@ -71,7 +74,7 @@ func (c *Client) openDocument(ctx context.Context, object target, options GetOpt
 		case errors.Is(err, operation.ErrVersionReplaced):
 			source.discardVersion()
 		case !source.rejectBytes(err):
-			return nil, err
+			return nil, c.explainAbsence(object.name, err)
 		}
 	}
 }
@@ -124,6 +127,9 @@ func (r *sealedReader) adoptPrefix(version Version, prefix []byte) (openedObject
 
 func (r *sealedReader) openHeader(prefix []byte) (openedObject, error) {
 	header, err := r.client.keys.SelectByID(r.object.id).ReadHeader(r.object.id, bytes.NewReader(prefix))
+	if err == nil {
+		err = r.client.checkSealedName(r.object, header.Name)
+	}
 	return openedObject{header: header, prefix: prefix}, err
 }
 

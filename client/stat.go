@@ -61,13 +61,17 @@ func (c *Client) MatchContents(info Info, source io.Reader) (bool, error) {
 
 func (c *Client) fetchRecord(ctx context.Context, object target) (*protocol.Record, error) {
 	record, err := callGroup[*protocol.Record](ctx, c, object.group, &protocol.GetRecord{Object: object.id}, c.options.Timeout)
-	if err == nil {
-		c.session.RunEvent(func() { c.operations.SuggestHolder(object.id, record.GetHolder()) })
+	if err != nil {
+		return nil, c.explainAbsence(object.name, err)
 	}
-	return record, err
+	c.session.RunEvent(func() { c.operations.SuggestHolder(object.id, record.GetHolder()) })
+	return record, c.checkSealedName(object, record.Name)
 }
 
 func (c *Client) statTarget(ctx context.Context, object target) (Record, error) {
+	if c.IsWriteOnly() {
+		return Record{}, errWriteOnly
+	}
 	record, err := c.fetchRecord(ctx, object)
 	if err != nil {
 		return Record{}, err

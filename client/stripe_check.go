@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"io"
 	"slices"
 	"sync"
 
 	"custody/internal/base/concurrency"
 	"custody/internal/network/fanout"
+	"custody/internal/network/stream"
 	"custody/internal/protocol"
 )
 
@@ -21,7 +23,8 @@ func (k *CopyChecker) checkStripes(records []*Record) {
 		for _, check := range checks {
 			shards = append(shards, check.shards...)
 		}
-		k.askHolders(shards)
+		k.probeAliases(shards)
+		k.askHolders(slices.DeleteFunc(shards, func(shard *Record) bool { return shard.ObjectID.IsMemberAlias() }))
 		for _, check := range checks {
 			intact := slices.DeleteFunc(check.shards, func(shard *Record) bool { return shard.Damage != CodeOK })
 			if len(intact) >= check.neededCount && check.record.Damage != CodeOK {
@@ -29,6 +32,33 @@ func (k *CopyChecker) checkStripes(records []*Record) {
 			}
 		}
 	}
+}
+
+// probeAliases reads one byte of the column of each shard outside the profile's scope, whose copy it cannot name.
+func (k *CopyChecker) probeAliases(shards []*Record) {
+	concurrency.VisitIndexes(context.WithoutCancel(k.ctx), len(shards), maxRefetchCount, func(index int) {
+		if shard := shards[index]; shard.ObjectID.IsMemberAlias() && k.probeColumn(shard) != nil {
+			shard.Damage = CodeHolderUnreachable
+		}
+	})
+}
+
+func (k *CopyChecker) probeColumn(shard *Record) error {
+	if err := k.client.checkPresence(k.ctx, shard.Holder, ObjectID{}); err != nil {
+		return err
+	}
+	connection, err := k.client.openStream(k.ctx, shard.Holder)
+	if err != nil {
+		return err
+	}
+	column := protocol.ColumnRef{Stripe: shard.ObjectID.GetStripe(), Object: shard.ObjectID}
+	columns := stream.RequestColumns(connection, &protocol.ColumnRequest{Group: shard.Group, Columns: []protocol.ColumnRef{column}, Length: 1})
+	defer columns.Close()
+	_, body, err := columns.NextColumn()
+	if err == nil {
+		_, err = io.ReadFull(body, make([]byte, 1))
+	}
+	return err
 }
 
 // stripeCheck has the other shards of one stripe of a document. Of a shard's Record, only the fields that locate its copy are set.

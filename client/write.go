@@ -86,6 +86,10 @@ func (w *write) completeInfo(ctx context.Context) {
 // compareExisting makes a denied write succeed if the existing document has the same contents and metadata.
 // It reads that document in full, because the caller may destroy its original after a success.
 func (w *write) compareExisting(ctx context.Context) {
+	if w.client.IsWriteOnly() {
+		w.compareDeposit(ctx)
+		return
+	}
 	reader, err := w.client.Get(ctx, w.info.Name, GetOptions{})
 	if err == nil {
 		defer reader.Close()

@@ -20,7 +20,7 @@ type inviteOptions struct {
 	lifetime                    time.Duration
 	outputPath                  string
 	rosterPath, outputDirectory string
-	ignoredColumns              []string
+	ignoredColumns, collections []string
 	hasNewNames                 bool
 }
 
@@ -30,7 +30,9 @@ func newInviteCommand(app *application) *cobra.Command {
 		Use:   "invite --role peer|reader|depositor|writer|admin (--out FILE | --roster CSV --out-dir DIR)",
 		Short: "Issue a peer's invitation or a client's profile, and print its ID",
 		Long: `Issue a peer's invitation or a client's profile, and print its ID. 'custody credentials' lists it later.
-A depositor can read and add documents, but can neither overwrite nor delete any.
+A depositor can add documents, but can neither overwrite nor delete any. It can read buckets, but no collection.
+
+With --collection the profile has access to those collections and to nothing else. Without it, only an administrator has access to any collection.
 
 A roster is a CSV file with a header row, a column "name" and optionally a column "domain". It yields one
 invitation per row, in a file that is named after the volunteer. A name that was invited before keeps its
@@ -44,6 +46,7 @@ If this machine lacks the name of some peer, an unknown name gets an ID only wit
 	flags.StringVar(&options.role, "role", "", "peer, reader, depositor, writer or admin")
 	flags.StringVar(&options.name, "name", "", "the owner, for 'custody credentials' (default: the name of the file)")
 	flags.StringVar(&options.outputPath, "out", "", "`file` to create")
+	flags.StringArrayVar(&options.collections, "collection", nil, "`name` of a collection to which the profile is restricted; may be repeated")
 	flags.StringVar(&options.domain, "domain", "", "failure domain of a peer, or of the roster rows without one (default: the peer's host)")
 	flags.StringVar(&options.rosterPath, "roster", "", "CSV `file` of volunteers")
 	flags.StringVar(&options.outputDirectory, "out-dir", "", "`directory` for the roster's invitations")
@@ -71,6 +74,9 @@ func runInvite(ctx context.Context, app *application, options *inviteOptions) er
 	if role != protocol.RolePeer && (options.rosterPath != "" || options.domain != "") {
 		return newUsageError("--roster and --domain need --role peer")
 	}
+	if len(options.collections) > 0 && role&(protocol.RolePeer|protocol.RoleAdministrator) != 0 {
+		return newUsageError("--collection needs --role reader, depositor or writer")
+	}
 	if options.name != "" {
 		if options.name, err = roster.ParseName(options.name); err != nil {
 			return newUsageError("--name: %w", err)
@@ -80,12 +86,16 @@ func runInvite(ctx context.Context, app *application, options *inviteOptions) er
 	if err != nil {
 		return err
 	}
-	return options.runWithIssuer(ctx, app, func(issuer *admin.Issuer) error {
+	return options.runWithArchive(ctx, app, len(options.collections) > 0, func(archive *admin.Admin, issuer *admin.Issuer) error {
 		issuer.Lifetime = options.lifetime
 		if options.rosterPath != "" {
 			return inviteRoster(ctx, app, issuer, volunteers, options)
 		}
-		return inviteIndividual(app, issuer.CopyWithName(options.name), role, options)
+		scope, err := archive.FindCollections(options.collections)
+		if err != nil {
+			return err
+		}
+		return inviteIndividual(app, issuer.CopyWithName(options.name), role, scope, options)
 	})
 }
 
@@ -98,12 +108,12 @@ func (o *inviteOptions) readRoster(app *application) ([]roster.Volunteer, error)
 	})
 }
 
-func inviteIndividual(app *application, issuer *admin.Issuer, role protocol.Role, options *inviteOptions) (err error) {
+func inviteIndividual(app *application, issuer *admin.Issuer, role protocol.Role, scope []admin.ScopedCollection, options *inviteOptions) (err error) {
 	report := admin.Invitation{Role: role.String(), Name: options.name, Domain: options.domain, Path: options.outputPath, IsNew: true}
 	if role == protocol.RolePeer {
 		report.ID, err = issuer.InvitePeer(report.Path, report.Domain)
 	} else {
-		report.ID, err = issuer.InviteClient(report.Path, role)
+		report.ID, err = issuer.InviteClient(report.Path, role, scope...)
 	}
 	if err != nil {
 		return err

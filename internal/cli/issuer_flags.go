@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
@@ -47,28 +48,37 @@ func getProfileLayout(profilePath string) admin.Layout {
 }
 
 // runWithIssuer also works offline. If the archive is reachable, the issuer has
-// the current contacts and epoch, and the register's clients are published after run.
+// the current contacts and epoch, and the register's clients and the keys that they lack are published after run.
 func (f *issuerFlags) runWithIssuer(ctx context.Context, app *application, run func(*admin.Issuer) error) error {
+	return f.runWithArchive(ctx, app, false, func(_ *admin.Admin, issuer *admin.Issuer) error { return run(issuer) })
+}
+
+// runWithArchive is runWithIssuer with the connection. That is nil if the archive is not reachable, which isRequired makes an error.
+func (f *issuerFlags) runWithArchive(ctx context.Context, app *application, isRequired bool, run func(*admin.Admin, *admin.Issuer) error) error {
 	issuer, operator, err := f.loadIssuer(app)
 	if err != nil {
 		return err
 	}
-	connectContext, cancel := app.applyTimeout(ctx, admin.DefaultReplyTimeout)
+	timeout := admin.DefaultReplyTimeout
+	if isRequired {
+		timeout = connectTimeout
+	}
+	connectContext, cancel := app.applyTimeout(ctx, timeout)
 	defer cancel()
 	if err := issuer.AddContacts(connectContext, f.contactAddresses); err != nil {
 		return err
 	}
 	archive, err := admin.Open(connectContext, operator, admin.Options{Register: issuer.Register})
-	if ctx.Err() == nil && err != nil {
+	if ctx.Err() == nil && err != nil && !isRequired {
 		app.printNotice("The archive is not reachable, so the profile's contacts are used: %v", err)
-		return run(issuer)
+		return run(nil, issuer)
 	} else if err != nil {
-		return ctx.Err()
+		return cmp.Or(ctx.Err(), err)
 	}
 	defer archive.Close()
 	// An unavailable group does not stop the command, which may be needed to repair it. Its certificates then lack the check too.
 	switch err := archive.GetSession().VerifyIssuerProfile(connectContext, operator); {
-	case errors.Is(err, session.ErrWrongProfile):
+	case errors.Is(err, session.ErrWrongProfile), err != nil && isRequired:
 		return err
 	case err != nil:
 		app.printNotice("warning: %v", err)
@@ -77,9 +87,12 @@ func (f *issuerFlags) runWithIssuer(ctx context.Context, app *application, run f
 	}
 	issuer.Contacts, issuer.CurrentEpoch = archive.ChooseContacts(), archive.GetSettings().Epoch
 	issuer.ListUnnamedPeers, issuer.HasCurrentContacts = archive.ListUnnamedPeers, true
-	runErr := run(issuer) // An incomplete command has issued credentials too.
+	runErr := run(archive, issuer) // An incomplete command has issued credentials too.
 	publishContext, cancel := app.applyTimeout(ctx, admin.DefaultReplyTimeout)
 	defer cancel()
+	if err := archive.PublishKeyGrants(publishContext, issuer); err != nil {
+		app.printNotice("warning: a credential may lack the keys of a collection until a later 'custody renew' reaches the archive: %v", err)
+	}
 	if err := archive.PublishCredentials(publishContext); err != nil {
 		app.printNotice("warning: other administrators may not see the newest credentials until a later command of this profile reaches the archive: %v", err)
 	}

@@ -10,15 +10,16 @@ import (
 )
 
 type identityReport struct {
-	ID     protocol.PeerID `json:"id"`
-	Role   string          `json:"role"`
-	Expiry time.Time       `json:"expiry"`
+	ID          protocol.PeerID `json:"id"`
+	Role        string          `json:"role"`
+	Expiry      time.Time       `json:"expiry"`
+	Collections []string        `json:"collections,omitempty"`
 }
 
 func newWhoamiCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:   "whoami",
-		Short: "Print the ID, role and expiry of the profile, without connecting",
+		Short: "Print the ID, role, expiry and collections of the profile, without connecting",
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			loaded, _, err := app.loadProfile()
@@ -26,7 +27,11 @@ func newWhoamiCommand(app *application) *cobra.Command {
 				return err
 			}
 			credential := admin.DescribeCredential(loaded.Credentials.Certificate, "")
-			return app.printObject(identityReport{ID: credential.ID, Role: credential.Role, Expiry: credential.Expiry})
+			report := identityReport{ID: credential.ID, Role: credential.Role, Expiry: credential.Expiry}
+			for _, collection := range loaded.Collections {
+				report.Collections = append(report.Collections, collection.Name)
+			}
+			return app.printObject(report)
 		},
 	}
 }

@@ -831,13 +831,14 @@ func (z BucketPart) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Caller) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Caller) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendUint8(o, uint8(z.Role))
 	o = msgp.AppendUint8(o, uint8(z.Standing))
+	o = msgp.AppendString(o, string(z.Collections))
 	return
 }
 
@@ -886,6 +887,18 @@ func (z *Caller) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 string
+			zb0005, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Collections")
+				return
+			}
+			z.Collections = Scope(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -899,8 +912,56 @@ func (z *Caller) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Caller) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint8Size
+func (z *Caller) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint8Size + msgp.StringPrefixSize + len(string(z.Collections))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ChangeCollection) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o, err = z.State.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "State")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ChangeCollection) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.State.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "State")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ChangeCollection) Msgsize() (s int) {
+	s = 1 + z.State.Msgsize()
 	return
 }
 
@@ -1862,6 +1923,142 @@ func (z CollectUploads) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Collection) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 9
+	o = append(o, 0x99)
+	o = msgp.AppendUint16(o, uint16(z.ID))
+	o = msgp.AppendBytes(o, []byte(z.Name))
+	o = msgp.AppendUint64(o, z.Revision)
+	o = msgp.AppendBool(o, z.IsWithdrawn)
+	o = msgp.AppendBool(o, z.IsHeld)
+	o = msgp.AppendDuration(o, z.Epoch)
+	o = msgp.AppendUint16(o, uint16(z.Generation))
+	o = msgp.AppendUint16(o, uint16(z.MinGeneration))
+	o = msgp.AppendUint16(o, uint16(z.RotatedGeneration))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Collection) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint16
+			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+			z.ID = CollectionID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 []byte
+			zb0003, bts, err = msgp.ReadBytesBytes(bts, []byte(z.Name))
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+			z.Name = SealedName(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsWithdrawn, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsWithdrawn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsHeld, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsHeld")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Epoch, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint16
+			zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = KeyGeneration(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint16
+			zb0005, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MinGeneration")
+				return
+			}
+			z.MinGeneration = KeyGeneration(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint16
+			zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RotatedGeneration")
+				return
+			}
+			z.RotatedGeneration = KeyGeneration(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Collection) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.BytesPrefixSize + len([]byte(z.Name)) + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.Uint16Size + msgp.Uint16Size + msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z CollectionID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint16(o, uint16(z))
@@ -1886,6 +2083,120 @@ func (z *CollectionID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z CollectionID) Msgsize() (s int) {
 	s = msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CollectionSet) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o, err = z[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CollectionSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(CollectionSet, zb0002)
+	}
+	for zb0001 := range *z {
+		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CollectionSet) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		s += z[zb0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CollectionStates) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
+	for za0001 := range z.States {
+		o, err = z.States[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "States", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CollectionStates) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "States")
+			return
+		}
+		if cap(z.States) >= int(zb0002) {
+			z.States = (z.States)[:zb0002]
+		} else {
+			z.States = make([]Collection, zb0002)
+		}
+		for za0001 := range z.States {
+			bts, err = z.States[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "States", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CollectionStates) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.States {
+		s += z.States[za0001].Msgsize()
+	}
 	return
 }
 
@@ -8285,6 +8596,117 @@ func (z Introduction) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z KeyGeneration) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint16(o, uint16(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyGeneration) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint16
+		zb0001, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = KeyGeneration(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z KeyGeneration) Msgsize() (s int) {
+	s = msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *KeyGrant) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, uint64(z.Credential))
+	o = msgp.AppendUint16(o, uint16(z.Collection))
+	o = msgp.AppendUint16(o, uint16(z.Generation))
+	o = msgp.AppendBytes(o, z.Sealed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyGrant) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Credential")
+				return
+			}
+			z.Credential = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Collection")
+				return
+			}
+			z.Collection = CollectionID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint16
+			zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = KeyGeneration(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sealed, bts, err = msgp.ReadBytesBytes(bts, z.Sealed)
+		if err != nil {
+			err = msgp.WrapError(err, "Sealed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KeyGrant) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint16Size + msgp.BytesPrefixSize + len(z.Sealed)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *KnownVersion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -9599,8 +10021,8 @@ func (z *ListCopies) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListRecords) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendBytes(o, []byte(z.Prefix))
 	o = msgp.AppendBool(o, z.Shallow)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
@@ -9619,6 +10041,7 @@ func (z *ListRecords) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.MaxRecordCount)
 	o = msgp.AppendBool(o, z.ListsUnreadable)
+	o = msgp.AppendString(o, string(z.Scope))
 	return
 }
 
@@ -9769,6 +10192,18 @@ func (z *ListRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0008 string
+			zb0008, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Scope")
+				return
+			}
+			z.Scope = Scope(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9783,7 +10218,7 @@ func (z *ListRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRecords) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len([]byte(z.Prefix)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ExcludedHolders) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Subdirectories) * (msgp.Uint32Size)) + msgp.IntSize + msgp.BoolSize
+	s = 1 + msgp.BytesPrefixSize + len([]byte(z.Prefix)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ExcludedHolders) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Subdirectories) * (msgp.Uint32Size)) + msgp.IntSize + msgp.BoolSize + msgp.StringPrefixSize + len(string(z.Scope))
 	return
 }
 
@@ -11987,8 +12422,8 @@ func (z *OpenedUpload) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
@@ -12019,6 +12454,22 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.ParityEpoch)
 	o = msgp.AppendDuration(o, z.RebuildDelay)
 	o = msgp.AppendBool(o, z.AllowsGroupGrowth)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Collections)))
+	for za0004 := range z.Collections {
+		o, err = z.Collections[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Collections", za0004)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KeyGrants)))
+	for za0005 := range z.KeyGrants {
+		o, err = z.KeyGrants[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyGrants", za0005)
+			return
+		}
+	}
 	return
 }
 
@@ -12270,6 +12721,48 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Collections")
+			return
+		}
+		if cap(z.Collections) >= int(zb0013) {
+			z.Collections = (z.Collections)[:zb0013]
+		} else {
+			z.Collections = make([]Collection, zb0013)
+		}
+		for za0004 := range z.Collections {
+			bts, err = z.Collections[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Collections", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyGrants")
+			return
+		}
+		if cap(z.KeyGrants) >= int(zb0014) {
+			z.KeyGrants = (z.KeyGrants)[:zb0014]
+		} else {
+			z.KeyGrants = make([]KeyGrant, zb0014)
+		}
+		for za0005 := range z.KeyGrants {
+			bts, err = z.KeyGrants[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeyGrants", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12284,7 +12777,14 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Order) Msgsize() (s int) {
-	s = 3 + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.Domain) + msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.PackedPeers) + msgp.BytesPrefixSize + len(z.UpheldOrders) + msgp.BytesPrefixSize + len(z.SealedCredentials) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ClearedAlerts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.DomainPeers) * (msgp.Uint64Size)) + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize
+	s = 3 + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size)) + msgp.StringPrefixSize + len(z.Domain) + msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.PackedPeers) + msgp.BytesPrefixSize + len(z.UpheldOrders) + msgp.BytesPrefixSize + len(z.SealedCredentials) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ClearedAlerts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.DomainPeers) * (msgp.Uint64Size)) + msgp.Uint8Size + msgp.Uint8Size + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0004 := range z.Collections {
+		s += z.Collections[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.KeyGrants {
+		s += z.KeyGrants[za0005].Msgsize()
+	}
 	return
 }
 
@@ -19275,6 +19775,34 @@ func (z *SavedGenerations) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Scope) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Scope) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Scope(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Scope) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z SealedName) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendBytes(o, []byte(z))
@@ -19327,6 +19855,73 @@ func (z *SegmentHash) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z SegmentHash) Msgsize() (s int) {
 	s = msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SetCollections) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
+	for za0001 := range z.States {
+		o, err = z.States[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "States", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SetCollections) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "States")
+			return
+		}
+		if cap(z.States) >= int(zb0002) {
+			z.States = (z.States)[:zb0002]
+		} else {
+			z.States = make([]Collection, zb0002)
+		}
+		for za0001 := range z.States {
+			bts, err = z.States[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "States", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SetCollections) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.States {
+		s += z.States[za0001].Msgsize()
+	}
 	return
 }
 
@@ -21994,8 +22589,8 @@ func (z VersionState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendBool(o, z.IsConnected)
 	o = msgp.AppendDuration(o, z.Epoch)
 	o = msgp.AppendBool(o, z.RotationPaused)
@@ -22047,6 +22642,22 @@ func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.HasParityFormat)
 	o = msgp.AppendDuration(o, z.ParityEpoch)
 	o = msgp.AppendDuration(o, z.RebuildDelay)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Collections)))
+	for za0007 := range z.Collections {
+		o, err = z.Collections[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Collections", za0007)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KeyGrants)))
+	for za0008 := range z.KeyGrants {
+		o, err = z.KeyGrants[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyGrants", za0008)
+			return
+		}
+	}
 	return
 }
 
@@ -22245,6 +22856,48 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Collections")
+			return
+		}
+		if cap(z.Collections) >= int(zb0009) {
+			z.Collections = (z.Collections)[:zb0009]
+		} else {
+			z.Collections = make([]Collection, zb0009)
+		}
+		for za0007 := range z.Collections {
+			bts, err = z.Collections[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Collections", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyGrants")
+			return
+		}
+		if cap(z.KeyGrants) >= int(zb0010) {
+			z.KeyGrants = (z.KeyGrants)[:zb0010]
+		} else {
+			z.KeyGrants = make([]KeyGrant, zb0010)
+		}
+		for za0008 := range z.KeyGrants {
+			bts, err = z.KeyGrants[za0008].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeyGrants", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -22279,7 +22932,14 @@ func (z *View) Msgsize() (s int) {
 	for za0006 := range z.NewerRoutes {
 		s += z.NewerRoutes[za0006].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.ArrayHeaderSize
+	for za0007 := range z.Collections {
+		s += z.Collections[za0007].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0008 := range z.KeyGrants {
+		s += z.KeyGrants[za0008].Msgsize()
+	}
 	return
 }
 

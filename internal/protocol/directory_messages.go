@@ -59,11 +59,12 @@ const (
 	OrderSalvage                          // Lets the revoked peer Peers[0] hand its current copies to Peers[1], or no longer if that is zero.
 	OrderSuspend                          // Denies the connections of the administrators in Peers, and voids none of their orders. Only the authority signs it.
 	OrderFormat                           // Raises the target version of the archive to Format.
+	OrderCollections                      // Adds Collections and KeyGrants.
 )
 
 var orderKindNames = map[OrderKind]string{
 	OrderSettings: "settings", OrderAlert: "alert", OrderClearAlert: "clear_alert", OrderDrain: "drain", OrderRevoke: "revoke",
-	OrderCredentials: "credentials", OrderSalvage: "salvage", OrderSuspend: "suspend", OrderFormat: "format",
+	OrderCredentials: "credentials", OrderSalvage: "salvage", OrderSuspend: "suspend", OrderFormat: "format", OrderCollections: "collections",
 }
 
 func (k OrderKind) String() string { return getEnumName(orderKindNames, k) }
@@ -101,6 +102,9 @@ type Order struct {
 	RebuildDelay  time.Duration // Zero selects the default.
 	// AllowsGroupGrowth, in OrderFormat, gives each group seven voters while the archive has enough dialable peers.
 	AllowsGroupGrowth bool
+
+	Collections []Collection
+	KeyGrants   []KeyGrant
 }
 
 // SignedOrder is an encoded Order with its Ed25519 signature by Order.Signer.

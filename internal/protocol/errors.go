@@ -32,6 +32,13 @@ const (
 	CodeAlreadyApplied          // Another request applied a store item with the same key.
 	CodeHolderRevoked           // The recognized holder was revoked or has left, and never serves again.
 	CodeObjectBusy              // Other reads of the object use its share of the uplink. A client reports it as CodeOverloaded.
+
+	// A client reports the following refusals of a write as CodeDenied.
+
+	CodeNameReserved  // The name is under the archive's key, and its bucket is a collection.
+	CodeNameCollision // Another name of the collection has the object ID.
+	CodeKeyOutdated   // The key generation is below the collection's minimum.
+	CodeHeld          // The collection is under a hold.
 )
 
 var codeNames = map[Code]string{
@@ -42,6 +49,7 @@ var codeNames = map[Code]string{
 	CodeSuperseded: "superseded", CodeOutcomeUnknown: "outcome_unknown", CodeMissing: "missing",
 	CodeCorrupt: "corrupt", CodeUnrecovered: "unrecovered", CodeNotHolder: "not_holder", CodeAlreadyApplied: "already_applied",
 	CodeHolderRevoked: "holder_revoked", CodeObjectBusy: "object_busy",
+	CodeNameReserved: "name_reserved", CodeNameCollision: "name_collision", CodeKeyOutdated: "key_outdated", CodeHeld: "held",
 }
 
 func (c Code) String() string { return getEnumName(codeNames, c) }

@@ -107,6 +107,8 @@ type ListRecords struct {
 	MaxRecordCount int
 	// ListsUnreadable selects the documents that can be neither read nor decoded without ExcludedHolders and the absent and retired peers. Only Start also applies.
 	ListsUnreadable bool
+	// Scope selects the objects of some collections. The leader replaces it by the caller's, if that has one.
+	Scope Scope
 }
 
 // MaxSubdirectoryCount is the largest length of ListRecords.Subdirectories.

@@ -11,7 +11,7 @@ const (
 	RoleReader
 	RoleWriter
 	RoleAdministrator
-	RoleDepositor // Reads and adds documents, but overwrites and deletes none.
+	RoleDepositor // Adds documents, but overwrites and deletes none. It reads only buckets, and no collection.
 )
 
 const (
@@ -43,6 +43,8 @@ type Caller struct {
 	ID       PeerID
 	Role     Role
 	Standing CredentialStatus
+	// Collections are those to which the certificate restricts a client, if any. GetScope has the effect.
+	Collections Scope
 }
 
 func getEnumName[Enum ~uint8](names map[Enum]string, value Enum) string {

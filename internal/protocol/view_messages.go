@@ -51,11 +51,15 @@ type View struct {
 	// NewerRoutes has the position of each route that is newer than its element of GetView.KnownRoutes.
 	NewerRoutes []GroupPosition
 
-	// The remaining fields are those of directory.Settings.
+	// The next four fields are those of directory.Settings.
 	IsParityOff     bool
 	HasParityFormat bool
 	ParityEpoch     time.Duration
 	RebuildDelay    time.Duration
+
+	// Collections and KeyGrants are the caller's part of the directory's. Only a client without the directory gets them, and only without Routes.
+	Collections []Collection
+	KeyGrants   []KeyGrant
 }
 
 // GroupGeneration is the newest known generation of a group.

@@ -1,8 +1,8 @@
 // Package identity issues and verifies the certificates of an archive.
 //
 // One ed25519 certificate authority signs every certificate. The subject holds
-// a protocol.PeerID as its common name and a protocol.Role as its
-// organizational unit. Host names play no part in verification.
+// a protocol.PeerID as its common name and a protocol.Role, with any
+// protocol.Scope, as its organizational unit. Host names play no part in verification.
 package identity
 
 import (
@@ -125,7 +125,7 @@ func (a *Authority) Renew(certificateText string, expiry time.Time) (string, err
 
 func (a *Authority) signCertificate(subject protocol.Caller, key ed25519.PublicKey, expiry time.Time, keyChecks KeyChecks) (string, error) {
 	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: subject.ID.String(), OrganizationalUnit: []string{subject.Role.String()}},
+		Subject:   encodeSubject(subject),
 		NotBefore: validityStart,
 		NotAfter:  expiry,
 		KeyUsage:  x509.KeyUsageDigitalSignature,

@@ -40,8 +40,26 @@ func parseSubject(name pkix.Name) (protocol.Caller, error) {
 	if err != nil || id == 0 || len(name.OrganizationalUnit) != 1 {
 		return protocol.Caller{}, fmt.Errorf("certificate subject %q does not hold one ID and one role", name)
 	}
-	role, err := protocol.ParseRole(name.OrganizationalUnit[0])
-	return protocol.Caller{ID: id, Role: role}, err
+	roleName, scopeText, hasScope := strings.Cut(name.OrganizationalUnit[0], scopeSeparator)
+	subject := protocol.Caller{ID: id}
+	if subject.Role, err = protocol.ParseRole(roleName); err != nil || !hasScope {
+		return subject, err
+	}
+	if err = subject.Collections.UnmarshalText([]byte(scopeText)); err == nil && (subject.Collections == "" || subject.Role&(protocol.RolePeer|protocol.RoleAdministrator) != 0) {
+		err = fmt.Errorf("certificate subject %q has an empty scope, or one that its role does not allow", name)
+	}
+	return subject, err
+}
+
+// scopeSeparator follows the role of a credential of collections. A release that knows no scope therefore refuses its certificate.
+const scopeSeparator = " of "
+
+func encodeSubject(subject protocol.Caller) pkix.Name {
+	unit := subject.Role.String()
+	if scopeText, _ := subject.Collections.MarshalText(); len(scopeText) > 0 {
+		unit += scopeSeparator + string(scopeText)
+	}
+	return pkix.Name{CommonName: subject.ID.String(), OrganizationalUnit: []string{unit}}
 }
 
 // verifyIssuer returns the subject of a certificate that authority signed, or a CodeDenied error.

@@ -23,8 +23,11 @@ const (
 // KeyScope names what a set of keys seals.
 type KeyScope string
 
-// ArchiveScope is that of the archive's sealing key.
-const ArchiveScope KeyScope = "archive"
+// The scopes.
+const (
+	ArchiveScope     KeyScope = "archive"     // The archive's sealing key.
+	CollectionsScope KeyScope = "collections" // The keyrings in the profile of this certificate.
+)
 
 // KeyChecks has a one-way digest of the keys of each scope. The authority signs it into certificates,
 // so that a client can tell a wrong key, under which every name would seem absent.

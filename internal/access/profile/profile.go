@@ -15,7 +15,6 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"custody/internal/access/identity"
-	"custody/internal/access/sealing"
 	"custody/internal/base/fsutil"
 	"custody/internal/base/textfile"
 	"custody/internal/protocol"
@@ -33,6 +32,8 @@ type Profile struct {
 	// LacksKeyCheck marks a profile of an earlier release, whose sealing key and group count may be wrong. Encode keeps that mark.
 	LacksKeyCheck bool `toml:"-"`
 	Membership
+	// Collections replaces SealingKey if the certificate is restricted to collections.
+	Collections []Collection `toml:"collections,omitempty"`
 }
 
 type document struct {
@@ -68,8 +69,10 @@ func Parse(text []byte) (*Profile, error) {
 	}
 	text, _ = textfile.DecodeText(text) // DecodeTOML has reported its error.
 	match := keyCheckPattern.FindSubmatch(text)
-	signed, isSigned := decoded.Credentials.GetKeyChecks()[identity.ArchiveScope]
+	signed, isSigned := decoded.Credentials.GetKeyChecks()[decoded.getKeyScope()]
 	switch {
+	case len(decoded.Collections) > 0 && signed != string(decoded.ComputeKeyCheck()):
+		return nil, errors.New("[[collections]] or archive.group_count does not match the signed key check of the certificate: use an unchanged copy of the profile")
 	case match != nil && !bytes.EqualFold(match[1], decoded.ComputeKeyCheck()):
 		return nil, errors.New("sealing_key or archive.group_count does not match sealing_key_check: use an unchanged copy of the profile")
 	case isSigned && signed != string(decoded.ComputeKeyCheck()):
@@ -83,17 +86,30 @@ func Parse(text []byte) (*Profile, error) {
 func (p *Profile) ComputeKeyCheck() []byte {
 	mac := hmac.New(sha256.New, p.SealingKey)
 	fmt.Fprintf(mac, "custody v1 profile check %d", p.Archive.GroupCount)
+	for _, collection := range p.Collections {
+		fmt.Fprintf(mac, " %d %q %x", collection.ID, collection.Name, []byte(collection.NamingKey))
+		for _, key := range collection.Generations {
+			fmt.Fprintf(mac, " %d %x", key.Generation, [][]byte{key.AttributesKey, key.PublicKey, key.PrivateKey})
+		}
+	}
 	return fmt.Appendf(nil, "%.8x", mac.Sum(nil))
 }
 
 // ComputeKeyChecks returns what the authority signs about the keys of this profile.
 func (p *Profile) ComputeKeyChecks() identity.KeyChecks {
-	return identity.KeyChecks{identity.ArchiveScope: string(p.ComputeKeyCheck())}
+	return identity.KeyChecks{p.getKeyScope(): string(p.ComputeKeyCheck())}
+}
+
+func (p *Profile) getKeyScope() identity.KeyScope {
+	if len(p.Collections) > 0 {
+		return identity.CollectionsScope
+	}
+	return identity.ArchiveScope
 }
 
 // HasSignedKeyCheck reports whether the certificate confirms the sealing key and the group count.
 func (p *Profile) HasSignedKeyCheck() bool {
-	return p.Credentials.GetKeyChecks()[identity.ArchiveScope] == string(p.ComputeKeyCheck())
+	return p.Credentials.GetKeyChecks()[p.getKeyScope()] == string(p.ComputeKeyCheck())
 }
 
 // Encode validates the profile and returns the contents of its file.
@@ -134,12 +150,10 @@ func (p *Profile) validateFields() error {
 		return errors.New("the credentials have role peer: expected those of a reader, writer or administrator")
 	case len(p.Contacts)+len(p.StableContacts) == 0:
 		return errors.New("there is no [[contacts]] entry: add the id and address of a peer")
-	case len(p.SealingKey) != sealing.KeySize:
-		return fmt.Errorf("sealing_key has %d bytes, expected %d", len(p.SealingKey), sealing.KeySize)
 	case len(p.OrderSigningKey) > 0 && !isKeyPair(p.OrderSigningKey, p.Archive.OrderKey):
 		return errors.New("order_signing_key does not match archive.order_key")
 	}
-	return nil
+	return p.validateKeys(subject.Collections)
 }
 
 func isKeyPair(privateKey, publicKey Key) bool {

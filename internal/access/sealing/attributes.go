@@ -53,7 +53,7 @@ func (k *Keys) SealAttributes(id protocol.ObjectID, attributes *Attributes) ([]b
 	}
 	keys, prefix := k.getNewestGeneration(), []byte{k.formatVersion}
 	if k.formatVersion == collectionFormatVersion {
-		prefix = binary.BigEndian.AppendUint16(prefix, uint16(keys.generation))
+		prefix = append(binary.BigEndian.AppendUint16(prefix, uint16(keys.generation)), k.ComputeDepositTag(id, attributes)...)
 	}
 	ciphertext := mustSucceed(keys.attributesCipher.EncryptDeterministically(encodeAttributes(attributes), id[:]))
 	if size := len(prefix) + len(ciphertext); size > protocol.MaxAttributesSize {
@@ -63,13 +63,23 @@ func (k *Keys) SealAttributes(id protocol.ObjectID, attributes *Attributes) ([]b
 	return slices.Concat(prefix, ciphertext), nil
 }
 
+// ComputeDepositTag covers the contents, the content type and the metadata. A depositor gets only this part of a record's
+// attributes, so it can recognize a document that it has stored before, and learns nothing about any other.
+func (k *Keys) ComputeDepositTag(id protocol.ObjectID, attributes *Attributes) []byte {
+	mac := k.identifierHashes.acquireHash()
+	defer k.identifierHashes.releaseHash(mac)
+	// No name begins with this byte, which is not UTF-8.
+	mac.Write(appendMap(appendField(slices.Concat([]byte{0xff}, id[:], attributes.Fingerprint[:]), tagContentType, "", attributes.ContentType), tagMetadata, attributes.Metadata))
+	return mac.Sum(nil)[:protocol.DepositTagSize]
+}
+
 // CutKeyGeneration splits sealed attributes. It needs no key, so a witness can refuse a store under an outdated generation.
 func CutKeyGeneration(sealed []byte) (generation KeyGeneration, ciphertext []byte, isValid bool) {
 	switch {
 	case len(sealed) >= 1 && sealed[0] == archiveFormatVersion:
 		return 0, sealed[1:], true
-	case len(sealed) >= 3 && sealed[0] == collectionFormatVersion:
-		return KeyGeneration(binary.BigEndian.Uint16(sealed[1:])), sealed[3:], true
+	case len(sealed) >= protocol.ClearAttributesSize && sealed[0] == collectionFormatVersion:
+		return protocol.GetKeyGeneration(sealed), sealed[protocol.ClearAttributesSize:], true
 	}
 	return 0, nil, false
 }

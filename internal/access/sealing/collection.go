@@ -5,14 +5,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"custody/internal/protocol"
 )
 
-// KeyGeneration numbers the keys of a collection, from 1. Objects under the archive's sealing key have generation 0.
-type KeyGeneration uint16
+// KeyGeneration numbers the keys of a collection.
+type KeyGeneration = protocol.KeyGeneration
 
 // Keyring is the key material of one collection that one credential has.
 //
@@ -33,29 +32,16 @@ type GenerationKey struct {
 	// AttributesKey is symmetric, so a depositor could open attributes if the witnesses listed them.
 	// A public key here would add 1,120 bytes to each custody record, and a decapsulation to each row of a listing.
 	AttributesKey []byte
-	PublicKey     []byte // Wraps content keys.
+	PublicKey     []byte // Wraps content keys. It may be omitted beside PrivateKey, which determines it.
 	PrivateKey    []byte // Unwraps content keys. A depositor has none.
-}
-
-// NewKeyring returns the keyring of a new collection, with generation 1.
-func NewKeyring() *Keyring {
-	return &Keyring{NamingKey: generateKey(), Generations: []GenerationKey{newGenerationKey(1)}}
-}
-
-// AddGeneration begins a rotation. The new keys are random, so no earlier keyring can derive them.
-func (r *Keyring) AddGeneration() (KeyGeneration, error) {
-	last := r.Generations[len(r.Generations)-1].Generation
-	if last == math.MaxUint16 {
-		return 0, protocol.NewError(protocol.CodeInvalid, "the collection has key generation %d, which is the highest: move its documents to a new collection", last)
-	}
-	r.Generations = append(r.Generations, newGenerationKey(last+1))
-	return last + 1, nil
 }
 
 // GetDepositorKeyring returns a keyring that seals new versions, and opens no body.
 func (r *Keyring) GetDepositorKeyring() *Keyring {
 	last := r.Generations[len(r.Generations)-1]
-	last.PrivateKey = nil
+	if len(last.PrivateKey) > 0 {
+		last.PublicKey, last.PrivateKey = mustSucceed(wrappingKEM.NewPrivateKey(last.PrivateKey)).PublicKey().Bytes(), nil
+	}
 	return &Keyring{ID: r.ID, Name: r.Name, NamingKey: r.NamingKey, Generations: []GenerationKey{last}}
 }
 
@@ -63,11 +49,6 @@ func generateKey() []byte {
 	key := make([]byte, KeySize)
 	rand.Read(key)
 	return key
-}
-
-func newGenerationKey(generation KeyGeneration) GenerationKey {
-	privateKey := mustSucceed(wrappingKEM.GenerateKey())
-	return GenerationKey{generation, generateKey(), privateKey.PublicKey().Bytes(), mustSucceed(privateKey.Bytes())}
 }
 
 // NewCollectionKeys is NewKeys for a collection.
@@ -99,15 +80,17 @@ func (g GenerationKey) loadKeys() (keys generationKeys, err error) {
 		return keys, fmt.Errorf("attributes key has %d bytes, expected %d", len(g.AttributesKey), KeySize)
 	}
 	var wrapper publicKeyWrapper
-	if wrapper.publicKey, err = wrappingKEM.NewPublicKey(g.PublicKey); err != nil {
-		return keys, fmt.Errorf("public key: %w", err)
+	if len(g.PublicKey) > 0 || len(g.PrivateKey) == 0 {
+		if wrapper.publicKey, err = wrappingKEM.NewPublicKey(g.PublicKey); err != nil {
+			return keys, fmt.Errorf("public key: %w", err)
+		}
 	}
 	if len(g.PrivateKey) > 0 {
 		if wrapper.privateKey, err = wrappingKEM.NewPrivateKey(g.PrivateKey); err != nil {
 			return keys, fmt.Errorf("private key: %w", err)
 		}
 		// Otherwise this keyring would store versions that nobody can open.
-		if !slices.Equal(wrapper.privateKey.PublicKey().Bytes(), g.PublicKey) {
+		if wrapper.publicKey = wrapper.privateKey.PublicKey(); len(g.PublicKey) > 0 && !slices.Equal(wrapper.publicKey.Bytes(), g.PublicKey) {
 			return keys, errors.New("the public key does not belong to the private key")
 		}
 	}

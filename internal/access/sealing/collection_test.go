@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"math"
 	"os"
-	"slices"
 	"testing"
 
 	"custody/internal/protocol"
@@ -28,12 +27,12 @@ func expectOpenCode(t *testing.T, keyring *Keyring, sealed []byte, expected prot
 	}
 }
 
-func copyKeyring(keyring *Keyring) *Keyring {
-	return &Keyring{keyring.ID, keyring.Name, keyring.NamingKey, slices.Clone(keyring.Generations)}
+func newTestKeyring(newest KeyGeneration) *Keyring {
+	return RootKey(generateKey()).DeriveKeyring(7, "letters", newest)
 }
 
 func TestDepositorWritesAndCannotRead(t *testing.T) {
-	reader := NewKeyring()
+	reader := newTestKeyring(1)
 	depositor := reader.GetDepositorKeyring()
 	sealed := sealInCollection(t, depositor)
 	expectOpenCode(t, reader, sealed, protocol.CodeOK)
@@ -42,11 +41,9 @@ func TestDepositorWritesAndCannotRead(t *testing.T) {
 }
 
 func TestEarlierKeyringOpensOnlyTheNamesOfLaterVersions(t *testing.T) {
-	current := NewKeyring()
-	stolen, earlierObject := copyKeyring(current), sealInCollection(t, current)
-	if generation, err := current.AddGeneration(); generation != 2 || err != nil {
-		t.Fatalf("the new generation is %d with error %v, expected 2", generation, err)
-	}
+	root := RootKey(generateKey())
+	stolen, current := root.DeriveKeyring(7, "letters", 1), root.DeriveKeyring(7, "letters", 2)
+	earlierObject := sealInCollection(t, stolen)
 	laterObject := sealInCollection(t, current.GetDepositorKeyring())
 	expectOpenCode(t, current, earlierObject, protocol.CodeOK)
 	expectOpenCode(t, current, laterObject, protocol.CodeOK)
@@ -69,7 +66,8 @@ func TestEarlierKeyringOpensOnlyTheNamesOfLaterVersions(t *testing.T) {
 }
 
 func TestCollectionsAndTheArchiveShareNoKey(t *testing.T) {
-	first, second := NewKeyring(), NewKeyring()
+	root := RootKey(generateKey())
+	first, second := root.DeriveKeyring(7, "letters", 1), root.DeriveKeyring(8, "photos", 1)
 	// Even equal secrets derive different keys for an archive and a collection.
 	allKeys := []*Keys{mustSucceed(NewCollectionKeys(first)), mustSucceed(NewCollectionKeys(second)), mustSucceed(NewKeys(first.NamingKey))}
 	for _, owner := range allKeys {
@@ -93,8 +91,7 @@ func TestCollectionsAndTheArchiveShareNoKey(t *testing.T) {
 }
 
 func TestCollectionHeaderAuthenticatesEachByteAndItsObject(t *testing.T) {
-	keyring := NewKeyring()
-	mustSucceed(keyring.AddGeneration())
+	keyring := newTestKeyring(2)
 	keys, sealed := mustSucceed(NewCollectionKeys(keyring)), sealInCollection(t, keyring)
 	for index := range sealed {
 		for _, mask := range []byte{1, 3} { // The second turns generation 2 into 1.
@@ -120,39 +117,54 @@ func TestInvalidKeyringIsRefused(t *testing.T) {
 		"attributes key has 0 bytes": func(r *Keyring) { r.Generations[0].AttributesKey = nil },
 		"public key: ":               func(r *Keyring) { r.Generations[0].PublicKey = []byte{1} },
 		"private key: ":              func(r *Keyring) { r.Generations[0].PrivateKey = []byte{1} },
-		"does not belong":            func(r *Keyring) { r.Generations[0].PublicKey = newGenerationKey(1).PublicKey },
+		"does not belong": func(r *Keyring) {
+			r.Generations[0].PublicKey = newTestKeyring(1).GetDepositorKeyring().Generations[0].PublicKey
+		},
 	} {
-		keyring := NewKeyring()
+		keyring := newTestKeyring(1)
 		alter(keyring)
 		_, err := NewCollectionKeys(keyring)
 		testassert.RequireErrorText(t, err, expected)
 	}
 }
 
-func TestGenerationNumberDoesNotWrapAround(t *testing.T) {
-	keyring := NewKeyring()
-	keyring.Generations[0].Generation = math.MaxUint16
-	_, err := keyring.AddGeneration()
-	testassert.RequireCode(t, err, protocol.CodeInvalid)
+func TestGrantOpensOnlyForItsCredential(t *testing.T) {
+	root, owner := RootKey(generateKey()), protocol.Caller{ID: 1, Role: protocol.RoleReader, Collections: protocol.NewScope(7)}
+	keyring, key := root.DeriveKeyring(7, "letters", math.MaxUint8), GrantKey(generateKey())
+	grant := key.SealKeyring(owner.ID, keyring)
+	expectOpenCode(t, mustSucceed(key.OpenKeyring(grant)), sealInCollection(t, keyring), protocol.CodeOK)
+	if _, err := GrantKey(generateKey()).OpenKeyring(grant); err == nil {
+		t.Error("another credential opens the grant")
+	}
+	registered := root.SealGrantKey(owner, key)
+	if opened, err := root.OpenGrantKey(owner, registered); !bytes.Equal(opened, key) {
+		t.Errorf("the registered key does not open: %v", err)
+	}
+	for _, forged := range []protocol.Caller{{ID: 2, Role: owner.Role, Collections: owner.Collections}, {ID: 1, Role: protocol.RoleAdministrator}} {
+		if _, err := root.OpenGrantKey(forged, registered); err == nil {
+			t.Errorf("the key of %+v is accepted for %+v", owner, forged)
+		}
+	}
 }
 
-// The object in the fixture was sealed under generation 2 of its keyring. Every later release must open it.
+// The object in the fixture was sealed under generation 2. Every later release must derive its keys, and open it.
 func TestCollectionFormatVector(t *testing.T) {
 	var vector struct {
-		Keyring    Keyring
+		Root       RootKey
 		SealedName protocol.SealedName
 		Object     []byte
 	}
 	testassert.RequireNoError(t, json.Unmarshal(mustSucceed(os.ReadFile("testdata/vector_v2.json")), &vector))
-	expectOpenCode(t, &vector.Keyring, vector.Object, protocol.CodeOK)
-	if actual := mustSucceed(NewCollectionKeys(&vector.Keyring)).SealName(testName); !bytes.Equal(actual, vector.SealedName) {
+	keyring := vector.Root.DeriveKeyring(7, "letters", 2)
+	expectOpenCode(t, keyring, vector.Object, protocol.CodeOK)
+	if actual := mustSucceed(NewCollectionKeys(keyring)).SealName(testName); !bytes.Equal(actual, vector.SealedName) {
 		t.Errorf("sealed name is %x, expected %x", actual, vector.SealedName)
 	}
 }
 
 // BenchmarkHeader shows what the public key adds to a store and to a read.
 func BenchmarkHeader(b *testing.B) {
-	for name, keys := range map[string]*Keys{"archive": newTestKeys(0), "collection": mustSucceed(NewCollectionKeys(NewKeyring()))} {
+	for name, keys := range map[string]*Keys{"archive": newTestKeys(0), "collection": mustSucceed(NewCollectionKeys(newTestKeyring(1)))} {
 		id, sealed := keys.GetObjectID(testName), sealObject(b, keys, testName, nil, Attributes{})
 		b.Run(name+"/seal", func(b *testing.B) {
 			for b.Loop() {

@@ -13,7 +13,7 @@
 // The content key is random for each stored version. That is format version 1, for objects under the archive's sealing key.
 // Version 2 is for the objects of a collection, and differs in two fields:
 //
-//	sealed attributes   format version, key generation in 2 bytes, then AES-SIV under that generation's key
+//	sealed attributes   format version, key generation in 2 bytes, deposit tag in 8 bytes, then AES-SIV under that generation's key
 //	wrapped content key 1,168 bytes: HPKE to that generation's public key, so that a depositor can write and not read
 package sealing
 
@@ -38,7 +38,7 @@ const (
 	KeySize = 32
 	// A format version is the first byte of a sealed object and of sealed attributes.
 	archiveFormatVersion    = 1
-	collectionFormatVersion = 2
+	collectionFormatVersion = protocol.CollectionAttributesVersion
 	// tagSize is the length of the synthetic IV that starts each AES-SIV ciphertext.
 	tagSize = 16
 )

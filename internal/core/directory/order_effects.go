@@ -29,6 +29,7 @@ type orderEffects struct {
 	salvages          map[protocol.PeerID]Salvage
 	draining          map[protocol.PeerID]bool
 	revoked           revokedSet
+	collections       collectionEffects
 
 	suspended          map[protocol.PeerID]bool
 	revokedByAuthority map[protocol.PeerID]bool

@@ -21,6 +21,8 @@ type Orders struct {
 	stored  []storedOrder             // In order of arrival.
 	buckets [orderBucketCount][]int32 // Indexes into stored, without those of void orders.
 	effects orderEffects
+
+	collectionRevision int
 }
 
 type storedOrder struct {
@@ -80,8 +82,13 @@ func (o *Orders) addOrder(signed protocol.SignedOrder) (*protocol.Order, error) 
 	o.stored = append(o.stored, storedOrder{signed: signed, digest: orderDigest})
 	o.buckets[bucketIndex] = append(o.buckets[bucketIndex], index)
 	o.feed.replaceDigest(bucketIndex, 0, orderDigest)
-	o.effects.applyOrder(&order, o.stored[index], index)
+	o.applyOrder(&order, index)
 	return &order, nil
+}
+
+func (o *Orders) applyOrder(order *protocol.Order, index int32) {
+	o.effects.applyOrder(order, o.stored[index], index)
+	o.MergeCollections(order.Collections, order.KeyGrants)
 }
 
 // internCertificate lets the orders of one administrator share its certificate, which is larger than most of them.

@@ -82,7 +82,7 @@ func (o *Orders) discardVoidOrders() (hasDiscarded bool) {
 	if hasDiscarded {
 		o.effects = newOrderEffects(o.archive)
 		for index, order := range o.decodeOrders {
-			o.effects.applyOrder(order, o.stored[index], index)
+			o.applyOrder(order, index)
 		}
 	}
 	return hasDiscarded

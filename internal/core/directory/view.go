@@ -122,6 +122,9 @@ func (t *Table) GetView(caller protocol.Caller, request *protocol.GetView) (*pro
 	if caller.Role != protocol.RolePeer && !request.OmitsContacts {
 		view.Contacts = t.Peers.AppendContacts(nil, slices.DeleteFunc(t.SamplePeers(caller.ID), t.Peers.IsAbsent)...)
 	}
+	if caller.GetScope() != "" && len(request.Groups) == 0 {
+		t.Orders.addCollectionsToView(caller, view)
+	}
 	for route := range t.Routes.iterateKnown {
 		if generation := route.Position.GetGeneration(); generation > 0 {
 			view.Generations = append(view.Generations, protocol.GroupGeneration{Group: route.Group, Generation: generation})

@@ -60,7 +60,7 @@ func (s *ReadServer) confirmColumns(id protocol.GroupID, query *protocol.Confirm
 				return
 			}
 			if !isDecided {
-				confirmed.err = protocol.NewError(protocol.CodeSuperseded, "the copy of object %s is moving", grant.Copy.Object)
+				confirmed.err = protocol.NewError(protocol.CodeSuperseded, "the copy of object %s is moving", query.Columns[index].Object)
 			}
 			confirmations[index] = confirmed
 			confirmations[index].isForDerivation = query.Transfer != 0
@@ -79,6 +79,9 @@ func (s *ReadServer) judgeGrant(id protocol.GroupID, column protocol.ColumnRef, 
 		return confirmation{err: protocol.NewError(protocol.CodeInternal, "group %d grants member %s without its key", id, column.Object)}, true
 	}
 	confirmed, isDecided = s.judgeLocation(id, protocol.Location{Holder: grant.Holder, Copy: grant.Copy}, isRepeated)
+	if confirmed.err != nil && column.Object.IsMemberAlias() { // The text would reveal the member's ID.
+		confirmed.err = protocol.NewError(protocol.GetCode(confirmed.err), "shard %s is not available", column.Object)
+	}
 	confirmed.size, confirmed.key = grant.StripeLength, grant.Key
 	return confirmed, isDecided
 }

@@ -37,6 +37,9 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 	directoryIndexes, excluded := map[string]int{}, stripes.NewExclusion(query.ExcludedHolders)
 	size, scanCount := 0, 0
 	for current := range l.iterateCandidates(query) {
+		if !query.Scope.HasObject(current.Label.Object) { // Not even Next may name it.
+			continue
+		}
 		if size >= maxPageSize || scanCount == maxPageScanCount || query.MaxRecordCount > 0 && len(page.Records) == query.MaxRecordCount {
 			page.HasMore, page.Next = true, current.Label.Object
 			break

@@ -17,11 +17,12 @@ import (
 
 // Config holds the dependencies of a Client.
 type Config struct {
-	Reactor  *reactor.Reactor
-	Table    *directory.Table // Supplies the group count and the epoch.
-	Router   *routing.Router
-	Uploader Uploader
-	Role     protocol.Role
+	Reactor     *reactor.Reactor
+	Table       *directory.Table // Supplies the group count and the epoch.
+	Router      *routing.Router
+	Uploader    Uploader
+	Role        protocol.Role
+	Collections protocol.Scope // Those of the certificate.
 	// WriteTimeout is the time without progress after which a store ends.
 	WriteTimeout time.Duration
 	// HolderCacheSize is the number of cached holders, which occupy 24 bytes each. It must be positive.
@@ -34,7 +35,7 @@ type Client struct {
 	table        *directory.Table
 	router       *routing.Router
 	uploader     Uploader
-	role         protocol.Role
+	self         protocol.Caller
 	writeTimeout time.Duration
 
 	holders   holderCache
@@ -55,7 +56,8 @@ type Client struct {
 func NewClient(config Config) *Client {
 	return &Client{
 		reactor: config.Reactor, table: config.Table, router: config.Router,
-		uploader: config.Uploader, role: config.Role, writeTimeout: config.WriteTimeout,
+		uploader: config.Uploader, writeTimeout: config.WriteTimeout,
+		self:        protocol.Caller{ID: config.Reactor.Self, Role: config.Role, Collections: config.Collections},
 		holders:     holderCache{reactor: config.Reactor, entries: make([]holderEntry, config.HolderCacheSize)},
 		readSlots:   readLimiter{reactor: config.Reactor, queues: map[readDestination]*readQueue{}},
 		writeQueues: map[BatchKey][]*Write{},

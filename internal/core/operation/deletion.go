@@ -15,6 +15,7 @@ import (
 // another request ID. With a Key the IDs form a sequence, which every process follows past the recorded failures.
 type Deletion struct {
 	Object       protocol.ObjectID
+	Name         protocol.SealedName   // If set, a record with another name counts as absent.
 	Precondition protocol.Precondition // May change between runs.
 	Key          protocol.RequestID    // Zero, or the next request ID of a sequence that other processes may use too.
 	// IgnoresAbsence makes the deletion of an absent object count as applied.
@@ -93,6 +94,11 @@ func (c *Client) StartDeletion(d *Deletion, timeout time.Duration, done func(err
 // of a valid certificate into a refusal instead of an unknown outcome.
 func (r *deletionRun) readRecord() {
 	r.callGroup(&protocol.GetRecord{Object: r.Object}, func(reply protocol.Message, err error) {
+		if record, isRecord := reply.(*protocol.Record); isRecord && len(r.Name) > 0 && len(record.Name) > 0 && string(record.Name) != string(r.Name) {
+			r.isApplied = r.IgnoresAbsence
+			r.endRun(newWriteError(protocol.CodeNotFound, r.Precondition))
+			return
+		}
 		r.readVersion = getRecordVersion(reply, err)
 		// With a key, the group may have recorded that another process deleted the object.
 		needsOutcome := r.isKeyed() || r.Precondition.Condition != protocol.ConditionNone
@@ -113,7 +119,7 @@ func (r *deletionRun) createCommand() {
 	}
 	token := protocol.WriteToken{Request: cmp.Or(r.Key, r.client.drawRequestID()), Since: r.client.router.GetApplied(r.group)}
 	command := &protocol.Delete{Token: token, Object: r.Object, Precondition: r.Precondition, FirstRequest: cmp.Or(r.firstKey, r.Key)}
-	if denial := protocol.Authorize(protocol.Caller{ID: r.client.reactor.Self, Role: r.client.role}, command); denial != nil {
+	if denial := protocol.Authorize(r.client.self, command); denial != nil {
 		r.endRun(denial)
 		return
 	}

@@ -45,7 +45,7 @@ type ClientConfig struct {
 	IsAdministrator bool
 	// OverrideAddress makes dials to a peer use address instead of the table's. The empty string ends that.
 	OverrideAddress func(peer protocol.PeerID, address string)
-	// SaveContacts runs after each comparison. It must not modify the contacts.
+	// SaveContacts runs after each successful comparison, before the calls that wait for it continue. It must not modify the contacts.
 	SaveContacts func(learned []protocol.PeerRecord)
 }
 
@@ -368,4 +368,5 @@ func (v *viewer) mergeView(view peerView) {
 		v.table.Routes.MergeGroupConfig(route)
 	}
 	v.table.Orders.SetSettings(directory.GetViewSettings(view.View))
+	v.table.Orders.MergeCollections(view.Collections, view.KeyGrants)
 }

@@ -114,6 +114,10 @@ func (m *Monitor) proxyLocate(request reactor.Request, message *protocol.GroupRe
 		request.Reply(protocol.NewError(protocol.CodeDenied, "only a witness accepts %s", protocol.GetMessageName(message.Body.Message)))
 		return
 	}
+	if denial := protocol.Authorize(request.Caller, message.Body.Message); denial != nil { // The witness sees only this peer.
+		request.Reply(denial)
+		return
+	}
 	if route := m.table.Routes.GetGroupConfig(message.Group); m.isMajorityAbsent(route) {
 		request.Reply(&protocol.GroupResponse{Applied: route.Position, Route: route, Body: protocol.Operation{Message: &protocol.Location{LacksLeader: true}}})
 		return

@@ -13,14 +13,15 @@ type replyFunc func(protocol.Message)
 
 func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.GroupRequest) {
 	replica := s.host.GetReplica(message.Group)
+	caller, isForwarded := request.Caller, message.Origin != protocol.Caller{}
 	reply := func(body protocol.Message) {
+		protocol.RestrictReply(caller, body, s.table.GetArchive().GroupCount)
 		response := &protocol.GroupResponse{Route: s.table.Routes.GetGroupConfig(message.Group), Body: protocol.Operation{Message: body}}
 		if replica != nil {
 			response.Leader, response.Applied = replica.GetLeaderPeer(), getLedger(replica).GetApplied()
 		}
 		request.Reply(response)
 	}
-	caller, isForwarded := request.Caller, message.Origin != protocol.Caller{}
 	if replica == nil || !replica.IsActive() || replica.IsOutdated() || replica.ContradictsRoute(message.KnownRoute) {
 		reply(protocol.NewError(protocol.CodeNotWitness, "peer %s has no active replica of group %d", s.reactor.Self, message.Group))
 		return

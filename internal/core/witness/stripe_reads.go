@@ -61,7 +61,7 @@ func (r *reader) confirmColumns(holder protocol.PeerID, query *protocol.ConfirmC
 	if count := len(query.Columns); count > protocol.MaxBatchCount {
 		return protocol.NewError(protocol.CodeInvalid, "request names %d columns, expected at most %d", count, protocol.MaxBatchCount)
 	}
-	if denial := r.table.Orders.AuthorizeGroupRequest(query.Requester, &protocol.ColumnRequest{}); denial != nil {
+	if denial := r.table.Orders.AuthorizeGroupRequest(query.Requester, &protocol.ColumnRequest{Columns: query.Columns}); denial != nil {
 		return denial
 	}
 	return selectReply(r.leader.GetLedger().ConfirmColumns(holder, query))

@@ -77,6 +77,9 @@ func Import(ctx context.Context, archive *client.Client, options ImportOptions, 
 	if err != nil {
 		return err
 	}
+	if archive.IsWriteOnly() && options.RepairOnly {
+		return protocol.NewError(client.CodeDenied, "the depositor of a collection cannot repair it: use a writer's profile")
+	}
 	options.Prefix = normalizePrefix(options.Prefix)
 	job := &importer{ImportOptions: options, archive: archive, writer: archive.NewBulkWriter(ctx), checker: archive.NewCopyChecker(ctx), tracker: tracker}
 	job.storesEveryFile = options.Force && !options.RepairOnly
@@ -156,6 +159,9 @@ type storedDocuments struct {
 }
 
 func (j *importer) findStored(ctx context.Context, group client.GroupID, items []importItem) (stored storedDocuments, err error) {
+	if j.archive.IsWriteOnly() { // Each store then compares its file with any document of that name.
+		return stored, nil
+	}
 	stored.records = make(map[string]*client.Record, len(items))
 	var prefixes []string
 	for _, item := range items {
@@ -317,7 +323,7 @@ func inheritAttributes(target *client.Attributes, replaced *client.Record, isFor
 // getPrecondition protects what another client stores or deletes after the lookup. record is nil if there was none.
 func (j *importer) getPrecondition(record *client.Record) client.Precondition {
 	switch {
-	case j.Overwrite && !j.RepairOnly:
+	case j.Overwrite && !j.RepairOnly, j.archive.IsWriteOnly():
 		return client.Precondition{}
 	case record == nil:
 		return client.RequireAbsence()

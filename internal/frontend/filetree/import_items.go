@@ -78,6 +78,9 @@ type storedSpellings struct {
 
 func (j *importer) listStoredSpellings(ctx context.Context) *storedSpellings {
 	stored := &storedSpellings{index: newSpellingIndex(j.Directory, j.Prefix), groupErrors: make([]error, j.archive.GetGroupCount())}
+	if j.archive.IsWriteOnly() {
+		return stored
+	}
 	var mutex sync.Mutex
 	addRecord := func(record client.Record) {
 		mutex.Lock()

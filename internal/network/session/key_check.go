@@ -174,7 +174,7 @@ func (s *Session) sampleNames(ctx context.Context, sample *nameSample) error {
 	defer cancel()
 	_, err := searchConcurrently(ctx, s.archive.ListGroupIDs(), func(ctx context.Context, group protocol.GroupID) (bool, error) {
 		for start := (protocol.ObjectID{}); ; {
-			page, err := CallGroup[*protocol.RecordPage](ctx, s, group, &protocol.ListRecords{Shallow: true, Start: start})
+			page, err := CallGroup[*protocol.RecordPage](ctx, s, group, &protocol.ListRecords{Shallow: true, Start: start, Scope: protocol.ArchiveScope})
 			switch {
 			case err != nil:
 				return false, err

@@ -11,6 +11,7 @@ import (
 
 	"custody/internal/access/identity"
 	"custody/internal/access/profile"
+	"custody/internal/access/sealing"
 	"custody/internal/core/directory"
 	"custody/internal/core/routing"
 	"custody/internal/network/eventloop"
@@ -27,6 +28,7 @@ type Options struct {
 	Transport transport.Options // MaxOutboundCount defaults to 4,096.
 	// CacheDirectory holds the learned contacts, or an administrator's directory. It defaults to "custody" under os.UserCacheDir.
 	CacheDirectory string
+	Keyrings       []*sealing.Keyring // Those of the profile.
 }
 
 // Session is safe for concurrent use.
@@ -45,11 +47,15 @@ type Session struct {
 	endLifetime context.CancelFunc
 
 	firstComparison chan error
+
+	collections        sealing.Collections
+	grantKey           sealing.GrantKey
+	collectionRevision int // That of the table which collections reflects.
 }
 
 // Open connects to the archive of a profile with the default options.
 func Open(ctx context.Context, clientProfile *profile.Profile) (*Session, error) {
-	return OpenWithOptions(ctx, &clientProfile.Membership, Options{})
+	return OpenWithOptions(ctx, &clientProfile.Membership, Options{Keyrings: clientProfile.ListKeyrings()})
 }
 
 // OpenWithOptions returns once it has compared the views of several contacts, or of peers that an earlier Session
@@ -74,6 +80,11 @@ func Start(membership *profile.Membership, options Options) (*Session, error) {
 	}
 	options.Transport.MaxOutboundCount = cmp.Or(options.Transport.MaxOutboundCount, defaultMaxOutboundCount)
 	s := &Session{self: subject.Caller, identity: subject, archive: membership.GetArchive()}
+	_, privateKey, err := membership.Credentials.ParseKeyPair()
+	if err := cmp.Or(err, s.collections.Update(options.Keyrings, nil)); err != nil {
+		return nil, err
+	}
+	s.grantKey = sealing.NewGrantKey(privateKey)
 	s.pacer = fanout.NewPacer(linkProber{s})
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.table = directory.NewTable(s.archive)
@@ -84,7 +95,10 @@ func Start(membership *profile.Membership, options Options) (*Session, error) {
 		config.ProfileContacts = append(config.ProfileContacts, routing.Contact(contact))
 	}
 	s.host = eventloop.NewHost(eventloop.HostConfig{Identity: subject, Table: s.table, Options: options.Transport})
-	config.OverrideAddress, config.SaveContacts = s.host.OverrideAddress, s.cache.saveContacts
+	config.OverrideAddress, config.SaveContacts = s.host.OverrideAddress, func(learned []protocol.PeerRecord) {
+		s.cache.saveContacts(learned)
+		s.updateCollections()
+	}
 	s.router = routing.NewClient(s.host.Reactor, s.table, config)
 	s.firstComparison = make(chan error, 1)
 	s.startFirstComparison(membership.StableContacts)

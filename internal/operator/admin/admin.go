@@ -45,7 +45,7 @@ type Options struct {
 type Admin struct {
 	profile      *profile.Profile
 	session      *session.Session
-	keys         *sealing.Keys
+	keys         *sealing.Keychain
 	replyTimeout time.Duration
 	stallTimeout time.Duration
 	register     Register
@@ -56,15 +56,17 @@ type Admin struct {
 
 // Open connects to the archive of a profile. ctx bounds only the first pull of the directory.
 func Open(ctx context.Context, operator *profile.Profile, options Options) (*Admin, error) {
-	keys, err := sealing.NewKeys(operator.SealingKey)
-	if err != nil {
-		return nil, err
-	}
 	opened, err := session.OpenWithOptions(ctx, &operator.Membership, session.Options{
 		Transport:      transport.Options{MaxOutboundCount: min(getFileLimit()*3/4, maxConnectionCount), IgnoresExpiry: options.IgnoresExpiry},
 		CacheDirectory: options.CacheDirectory,
+		Keyrings:       operator.ListKeyrings(),
 	})
 	if err != nil {
+		return nil, err
+	}
+	keys, err := sealing.NewKeychain(operator.SealingKey, opened.GetCollections())
+	if err != nil {
+		opened.Close()
 		return nil, err
 	}
 	replyTimeout := cmp.Or(options.ReplyTimeout, DefaultReplyTimeout)

@@ -199,7 +199,7 @@ func (r *audit) addToCount(count *int64, addend int) {
 
 func (r *audit) addFindingName(ctx context.Context, index int, finding Finding) error {
 	if record, err := callGroup[*protocol.Record](ctx, r.admin, finding.Group, &protocol.GetRecord{Object: finding.Object}); err == nil {
-		r.report.Findings[index].Name, _ = r.admin.keys.OpenName(record.Name) // The object ID identifies a finding without a name.
+		r.report.Findings[index].Name, _ = r.admin.keys.SelectByID(finding.Object).OpenName(record.Name) // The object ID identifies a finding without a name.
 	}
 	return nil
 }

@@ -19,7 +19,8 @@ const maxCredentialsPerOrder = 500
 // CredentialStatus is a row of ListCredentials.
 type CredentialStatus struct {
 	Credential
-	IsRevoked bool `json:"is_revoked"`
+	IsRevoked   bool     `json:"is_revoked"`
+	Collections []string `json:"collections,omitempty"` // The names of Scope.
 }
 
 // ListCredentials returns the credentials of the local register, and those that any administrator has published.
@@ -30,8 +31,12 @@ func (a *Admin) ListCredentials() ([]CredentialStatus, error) {
 	}
 	return readTable(a, func(table *directory.Table) (statuses []CredentialStatus) {
 		for _, credential := range mergeCredentials(append(local, published...)) {
-			role, _ := protocol.ParseRole(credential.Role) // Only the administrator's role makes a difference.
-			statuses = append(statuses, CredentialStatus{credential, table.Orders.IsCredentialRevoked(protocol.Caller{ID: credential.ID, Role: role})})
+			status := CredentialStatus{Credential: credential, IsRevoked: table.Orders.IsCredentialRevoked(credential.getCaller())}
+			for _, id := range credential.Scope.ListCollections() {
+				status.Collections = append(status.Collections, a.getCollectionName(table.Orders.GetCollections().FindByID(id)))
+			}
+			status.SealedGrantKey = ""
+			statuses = append(statuses, status)
 		}
 		return statuses
 	}), nil
@@ -49,7 +54,8 @@ func (a *Admin) PublishCredentials(ctx context.Context) error {
 		known[credential.ID] = credential
 	}
 	unpublished := slices.DeleteFunc(local, func(credential Credential) bool {
-		return credential.HasRole(protocol.RolePeer) || !credential.Expiry.After(known[credential.ID].Expiry)
+		addsGrantKey := credential.SealedGrantKey != "" && known[credential.ID].SealedGrantKey == ""
+		return credential.HasRole(protocol.RolePeer) || !credential.Expiry.After(known[credential.ID].Expiry) && !addsGrantKey
 	})
 	sealer, err := a.createCredentialSealer()
 	if err != nil {

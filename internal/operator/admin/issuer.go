@@ -99,18 +99,29 @@ func (i *Issuer) issueCredentials(role protocol.Role) (protocol.PeerID, identity
 }
 
 // InviteClient writes the profile of a new client to a path that does not exist, and returns its ID.
-func (i *Issuer) InviteClient(path string, role protocol.Role) (protocol.PeerID, error) {
+// With collections, the profile has access to those and to no bucket.
+func (i *Issuer) InviteClient(path string, role protocol.Role, collections ...ScopedCollection) (protocol.PeerID, error) {
 	if role == protocol.RolePeer {
 		return 0, protocol.NewError(protocol.CodeInvalid, "role is %s, expected that of a client", role)
 	}
 	if err := CheckPathIsUnused(path); err != nil {
 		return 0, err
 	}
-	id, credentials, err := i.issueCredentials(role)
-	if err != nil {
+	invited := profile.Profile{SealingKey: i.operator.SealingKey, LacksKeyCheck: i.operator.LacksKeyCheck, Membership: i.createMembership(identity.Credentials{})}
+	authority, subject := i.authority, protocol.Caller{ID: identity.CreateID(), Role: role}
+	if len(collections) > 0 {
+		var ids []protocol.CollectionID
+		for _, collection := range collections {
+			invited.AddKeyring(i.deriveKeyring(collection, role))
+			ids = append(ids, collection.state.ID)
+		}
+		invited.SealingKey, invited.LacksKeyCheck, subject.Collections = nil, false, protocol.NewScope(ids...)
+		authority = authority.CopyWithKeyChecks(invited.ComputeKeyChecks())
+	}
+	var err error
+	if invited.Credentials, err = authority.Issue(subject, i.getExpiry()); err != nil {
 		return 0, err
 	}
-	invited := profile.Profile{SealingKey: i.operator.SealingKey, LacksKeyCheck: i.operator.LacksKeyCheck, Membership: i.createMembership(credentials)}
 	if role == protocol.RoleAdministrator {
 		invited.OrderSigningKey = i.operator.OrderSigningKey
 	}
@@ -118,7 +129,7 @@ func (i *Issuer) InviteClient(path string, role protocol.Role) (protocol.PeerID,
 	if err := createProfile(path, &invited); err != nil {
 		return 0, err
 	}
-	return id, i.recordFile(path, credentials, nil)
+	return subject.ID, i.recordFile(path, invited.Credentials, nil)
 }
 
 func createProfile(path string, created *profile.Profile) error {
@@ -138,7 +149,7 @@ func (i *Issuer) CopyWithName(name string) *Issuer {
 
 // recordFile removes the new file at path unless it can be recorded, so that every credential in use can be found.
 func (i *Issuer) recordFile(path string, credentials identity.Credentials, domain *string) error {
-	credential := DescribeCredential(credentials.Certificate, cmp.Or(i.name, filepath.Base(path)))
+	credential := i.describeIssued(credentials, cmp.Or(i.name, filepath.Base(path)))
 	credential.domain = domain
 	if err := i.Register.RecordCredentials(credential); err != nil {
 		return errors.Join(err, os.Remove(path))

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"custody/client"
-	"custody/internal/access/sealing"
 	"custody/internal/base/fsutil"
 	"custody/internal/protocol"
 )
@@ -31,10 +30,6 @@ type RecordedCopy struct {
 
 // DescribeRecords decrypts the names of records.
 func (a *Admin) DescribeRecords(records []protocol.Record) ([]RecordedCopy, error) {
-	keys, err := sealing.NewKeys(a.profile.SealingKey)
-	if err != nil {
-		return nil, err
-	}
 	copies := make([]RecordedCopy, len(records))
 	for index := range records {
 		record, label := &records[index], records[index].Label
@@ -44,6 +39,7 @@ func (a *Admin) DescribeRecords(records []protocol.Record) ([]RecordedCopy, erro
 		if record.Damage != protocol.CodeOK {
 			copies[index].Damage = record.Damage.String()
 		}
+		keys := a.keys.SelectByID(label.Object)
 		if name, err := keys.OpenName(record.Name); err == nil && keys.GetObjectID(name) == label.Object {
 			copies[index].Name = name
 		}

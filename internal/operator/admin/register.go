@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,8 +23,28 @@ type Credential struct {
 	Role   string          `json:"role"` // The result of protocol.Role.String.
 	Name   string          `json:"name"`
 	Expiry time.Time       `json:"expiry"`
+	Scope  protocol.Scope  `json:"scope,omitempty" table:"-"` // Empty unless the certificate is restricted to collections.
+	// SealedGrantKey lets a holder of the CA key send the credential the keys of collections.
+	SealedGrantKey sealedKey `json:"sealed_grant_key,omitempty" table:"-"`
 
 	domain *string // Of a peer's invitation, if the register has it.
+}
+
+// sealedKey is stored as hexadecimal digits. It is a string, so that a Credential is comparable.
+type sealedKey string
+
+func (k sealedKey) MarshalText() ([]byte, error) { return profile.Key(k).MarshalText() }
+
+func (k *sealedKey) UnmarshalText(text []byte) error {
+	var decoded profile.Key
+	err := decoded.UnmarshalText(text)
+	*k = sealedKey(decoded)
+	return err
+}
+
+func (c Credential) getCaller() protocol.Caller {
+	role, _ := protocol.ParseRole(c.Role) // An unknown role gets no key.
+	return protocol.Caller{ID: c.ID, Role: role, Collections: c.Scope}
 }
 
 // HasRole reports whether the certificate grants role.
@@ -32,7 +53,7 @@ func (c Credential) HasRole(role protocol.Role) bool { return c.Role == role.Str
 // DescribeCredential describes a PEM certificate that identity.Load accepts.
 func DescribeCredential(certificate, name string) Credential {
 	description, _ := identity.DescribeCertificate(certificate)
-	return Credential{ID: description.Subject.ID, Role: description.Subject.Role.String(), Name: name, Expiry: description.Expiry}
+	return Credential{ID: description.Subject.ID, Role: description.Subject.Role.String(), Name: name, Expiry: description.Expiry, Scope: description.Subject.Collections}
 }
 
 // mergeCredentials returns one element for each ID, in order of first occurrence, with its first name and its latest expiry.
@@ -45,9 +66,8 @@ func mergeCredentials(credentials []Credential) (merged []Credential) {
 			indexes[credential.ID], merged = len(merged), append(merged, credential)
 			continue
 		}
-		if merged[index].Name == "" {
-			merged[index].Name = credential.Name
-		}
+		merged[index].Name = cmp.Or(merged[index].Name, credential.Name)
+		merged[index].SealedGrantKey = cmp.Or(merged[index].SealedGrantKey, credential.SealedGrantKey)
 		if credential.Expiry.After(merged[index].Expiry) {
 			merged[index].Expiry = credential.Expiry
 		}

@@ -131,7 +131,7 @@ func (i *Issuer) renewProfile(path string) error {
 	if renewed.Credentials.Certificate, err = i.renewCertificate(renewed.Credentials.Certificate); err != nil {
 		return err
 	}
-	if !bytes.Equal(renewed.SealingKey, i.operator.SealingKey) || renewed.Archive.GroupCount != i.operator.Archive.GroupCount {
+	if len(renewed.Collections) == 0 && !bytes.Equal(renewed.SealingKey, i.operator.SealingKey) || renewed.Archive.GroupCount != i.operator.Archive.GroupCount {
 		return protocol.NewError(protocol.CodeInvalid, "its sealing_key or archive.group_count differs from the administrator's, so one of the two profiles is damaged")
 	}
 	renewed.LacksKeyCheck = renewed.LacksKeyCheck && i.operator.LacksKeyCheck
@@ -144,7 +144,7 @@ func (i *Issuer) renewProfile(path string) error {
 	if err := renewed.Save(path); err != nil {
 		return err
 	}
-	return i.recordRenewals(DescribeCredential(renewed.Credentials.Certificate, ""))
+	return i.recordRenewals(i.describeIssued(renewed.Credentials, ""))
 }
 
 func (i *Issuer) renewDataDirectory(path string) error {

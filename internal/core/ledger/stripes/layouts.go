@@ -58,7 +58,8 @@ func (t *Table) ListJobs(encoder protocol.PeerID, id protocol.TransferID) (jobs 
 	return jobs, nil
 }
 
-// GrantColumns answers the query of holder. A peer as the requester gets only the stripes of its own pending derivation.
+// GrantColumns answers the query of holder. A peer as the requester gets only the stripes of its own pending derivation,
+// and a client only those with a member in its scope.
 func (t *Table) GrantColumns(holder protocol.PeerID, query *protocol.ConfirmColumns) (*protocol.ColumnGrants, *protocol.Error) {
 	isEncoder := query.Requester.Role == protocol.RolePeer
 	if isEncoder {
@@ -71,7 +72,7 @@ func (t *Table) GrantColumns(holder protocol.PeerID, query *protocol.ConfirmColu
 		switch s := t.FindStripe(ref.Stripe); {
 		case s == nil:
 			reply.Grants[index].Code = protocol.CodeNotFound
-		case isEncoder && t.derivations[s.ID] != query.Transfer:
+		case isEncoder && t.derivations[s.ID] != query.Transfer, !t.hasMemberInScope(s, query.Requester.GetScope()):
 			reply.Grants[index].Code = protocol.CodeDenied
 		default:
 			reply.Grants[index] = t.grantColumn(holder, s, ref.Object)
@@ -80,13 +81,25 @@ func (t *Table) GrantColumns(holder protocol.PeerID, query *protocol.ConfirmColu
 	return reply, nil
 }
 
+func (t *Table) hasMemberInScope(s *Stripe, scope protocol.Scope) bool {
+	if scope == "" {
+		return true
+	}
+	for shard := range t.IterateShards(s) {
+		if id := shard.Label.Object; !id.IsParity() && scope.HasObject(id) {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *Table) grantColumn(holder protocol.PeerID, s *Stripe, id protocol.ObjectID) protocol.ColumnGrant {
 	shard := t.GetMember(s, id.GetSlot())
 	if id.IsParity() {
 		shard = t.GetRow(s, id.GetSlot())
 	}
 	switch {
-	case shard == nil || shard.Label.Object != id:
+	case shard == nil || shard.Label.Object != id && !id.IsMemberAlias():
 		return protocol.ColumnGrant{Code: protocol.CodeNotFound}
 	case shard.Damage != protocol.CodeOK:
 		return protocol.ColumnGrant{Code: shard.Damage}

@@ -1,0 +1,90 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"custody/internal/protocol"
+)
+
+var errWriteOnly = protocol.NewError(CodeDenied, "the profile is that of a collection's depositor, which can add documents, but neither read nor list them")
+
+// IsWriteOnly reports whether the profile is that of a collection's depositor, which can neither read nor list.
+func (c *Client) IsWriteOnly() bool { return c.session.GetSelf().IsWriteOnly() }
+
+// isCollection reports whether name is in a collection whose keys the profile has.
+func (c *Client) isCollection(name string) bool {
+	return c.keys.SelectByName(name).GetCollection() != protocol.NoCollection
+}
+
+// checkListing refuses a prefix outside the profile's scope, and returns the collections that its listing omits.
+func (c *Client) checkListing(prefix string) (omitted []string, err error) {
+	accessible, withheld := c.keys.ListCollectionNames()
+	hasPrefix := func(name string) bool { return strings.HasPrefix(name, prefix) }
+	omitted = slices.DeleteFunc(withheld, func(name string) bool { return !hasPrefix(name) })
+	switch {
+	case c.IsWriteOnly():
+		return nil, errWriteOnly
+	case len(omitted) > 0 && c.session.GetSelf().Role == protocol.RoleAdministrator: // Its listings cover the whole archive.
+		return nil, fmt.Errorf("collection %q: %w", omitted[0], c.keys.SelectByName(omitted[0]).CheckAccess())
+	case slices.ContainsFunc(accessible, hasPrefix):
+		return omitted, nil
+	default:
+		return omitted, c.keys.SelectByName(prefix).CheckAccess()
+	}
+}
+
+// finishListing repeats checkListing, because the first answer of a group may have revealed a collection.
+func (c *Client) finishListing(prefix string) error {
+	omitted, err := c.checkListing(prefix)
+	if err == nil && len(omitted) > 0 && c.options.ReportWarning != nil {
+		c.options.ReportWarning(fmt.Sprintf("the listing omits the collections %q, to which this profile has no access", omitted))
+	}
+	return err
+}
+
+// explainAbsence replaces CodeNotFound for a name that has turned out to belong to a collection, so that the wrong keys were used.
+func (c *Client) explainAbsence(name string, err error) error {
+	if denial := c.keys.SelectByName(name).CheckAccess(); denial != nil && GetCode(err) == CodeNotFound {
+		return denial
+	}
+	return err
+}
+
+// checkSealedName tells apart two names of a collection that have one ID. sealed is empty if it is unknown.
+func (c *Client) checkSealedName(object target, sealed protocol.SealedName) error {
+	if expected := c.sealAmbiguousName(object); len(expected) > 0 && len(sealed) > 0 && !bytes.Equal(sealed, expected) {
+		return protocol.NewError(CodeNotFound, "the document does not exist")
+	}
+	return nil
+}
+
+// sealAmbiguousName returns nil unless object is a name of a collection.
+func (c *Client) sealAmbiguousName(object target) protocol.SealedName {
+	if object.id.GetCollection() == protocol.NoCollection || c.GetObjectID(object.name) != object.id {
+		return nil
+	}
+	return c.keys.SelectByID(object.id).SealName(object.name)
+}
+
+// compareDeposit is compareExisting for a profile that cannot read. The record shows that the contents are equal, and the holder that it has the copy.
+func (w *write) compareDeposit(ctx context.Context) {
+	c, object := w.client, w.client.resolveName(w.info.Name)
+	sealed, err := c.fetchRecord(ctx, object)
+	if err != nil {
+		w.err = classifyError(GetCode(err), err, "the document exists, and cannot be compared")
+		return
+	}
+	if !bytes.Equal(protocol.GetDepositTag(sealed.Attributes), c.keys.SelectByID(object.id).ComputeDepositTag(object.id, &w.info.Attributes)) {
+		return
+	}
+	record := Record{Info: w.info, Group: object.group, Holder: sealed.GetHolder(), TransferID: sealed.Label.Transfer, Damage: sealed.Damage}
+	record.Version = sealed.Label.Version
+	c.newRecordChecker(ctx, &record).CheckRecords([]*Record{&record})
+	if w.info, w.err = record.Info, nil; record.Damage != CodeOK {
+		w.err = protocol.NewError(record.Damage, "the document exists, and its copy cannot be confirmed: %s", record.Damage)
+	}
+}
