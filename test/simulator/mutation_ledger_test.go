@@ -59,7 +59,7 @@ var ledgerMutations = []mutation{
 	},
 	{
 		name: "delete does not cancel a handoff", file: "core/ledger/writes.go", tests: "ResurrectDeletedObject",
-		original: "deleted = new(target.Label)\n\t\t\tl.releaseCopy(target)", replacement: "deleted = new(target.Label)",
+		original: "l.uploads.ReleaseChunks(target)\n\t\tl.releaseCopy(target)", replacement: "l.uploads.ReleaseChunks(target)",
 	},
 	{
 		name: "store does not cancel a handoff", file: "core/ledger/wipes.go", tests: "UndoOverwrite",
@@ -75,7 +75,7 @@ var ledgerMutations = []mutation{
 	},
 	{
 		name: "precondition not checked at commit", file: "core/ledger/writes.go",
-		original: "target, item.Precondition); code != protocol.CodeOK {", replacement: "target, item.Precondition); code == protocol.CodeInternal {",
+		original: "item, target); code != protocol.CodeOK {", replacement: "item, target); code == protocol.CodeInternal {",
 	},
 	{
 		name: "recovery treats unknown copies as obsolete", file: "core/ledger/queries.go", tests: "Recovery",

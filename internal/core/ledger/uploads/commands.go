@@ -13,6 +13,7 @@ import (
 // OpenUpload applies a command of client.
 func (t *Table) OpenUpload(client protocol.PeerID, command *protocol.OpenUpload) protocol.Message {
 	if stored := t.findRequested(client, command); stored != nil {
+		stored.IdleTimeout = command.IdleTimeout
 		t.recordActivity(stored.Upload)
 		return &protocol.OpenedUpload{Upload: stored.Upload}
 	}
