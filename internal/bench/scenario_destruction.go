@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,10 +34,27 @@ func (s *scenario) runRaid(ctx context.Context) error {
 	return s.measureRebuild(ctx)
 }
 
+// drawHoldersFirst returns the running peers in a random order, those with documents first.
+// A small archive has fewer batches than peers, and the loss of empty peers would say nothing about parity.
+func (s *scenario) drawHoldersFirst(ctx context.Context) []*testbed.Peer {
+	peers := s.drawPeers(len(s.local.GetPeers()))
+	statuses, _ := s.collectGroupStatuses(ctx) // A group that an earlier loss has left without a leader adds no holder.
+	documentCounts := map[protocol.PeerID]int64{}
+	for _, status := range slices.DeleteFunc(statuses, func(status *protocol.GroupStatus) bool { return status == nil }) {
+		for _, load := range status.Holders {
+			documentCounts[load.Holder] += load.ObjectCount
+		}
+	}
+	slices.SortStableFunc(peers, func(left, right *testbed.Peer) int {
+		return cmp.Compare(min(documentCounts[right.ID], 1), min(documentCounts[left.ID], 1))
+	})
+	return peers
+}
+
 // drawRaidedPeers returns up to a sixth of the peers. It leaves each group a majority, because a lost group needs 'custody recover' and says nothing about parity.
 func (s *scenario) drawRaidedPeers(ctx context.Context) (raided []*testbed.Peer, err error) {
 	groups, err := s.admin.ListGroups(ctx)
-	peers, isRaided := s.drawPeers(len(s.local.GetPeers())), map[protocol.PeerID]bool{}
+	peers, isRaided := s.drawHoldersFirst(ctx), map[protocol.PeerID]bool{}
 	losesMajority := func(group admin.Group) bool {
 		return 2*len(slices.DeleteFunc(slices.Clone(group.Witnesses), func(id protocol.PeerID) bool { return isRaided[id] })) <= len(group.Witnesses)
 	}
@@ -56,7 +74,7 @@ func (s *scenario) runPermanentChurn(ctx context.Context) error {
 	if err := s.waitUntilProtected(ctx); err != nil {
 		return err
 	}
-	if err := s.measureChurn(ctx); err != nil {
+	if err := s.measureChurn(ctx, func() *testbed.Peer { return s.drawHoldersFirst(ctx)[0] }); err != nil {
 		return err
 	}
 	s.resumeWrites()

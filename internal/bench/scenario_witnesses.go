@@ -72,7 +72,7 @@ func (s *scenario) failLeader(ctx context.Context, inject func(*testbed.Peer) er
 
 // runChurn lets the peers that vanished return at the end, so that the audit can account for their objects.
 func (s *scenario) runChurn(ctx context.Context) error {
-	if err := s.measureChurn(ctx); err != nil {
+	if err := s.measureChurn(ctx, func() *testbed.Peer { return s.drawPeers(1)[0] }); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
@@ -81,7 +81,7 @@ func (s *scenario) runChurn(ctx context.Context) error {
 }
 
 // measureChurn replaces peers by new ones at ChurnRate, and measures the time until all voters of their groups are reachable.
-func (s *scenario) measureChurn(ctx context.Context) error {
+func (s *scenario) measureChurn(ctx context.Context, drawPeer func() *testbed.Peer) error {
 	period := time.Duration(float64(time.Hour) * 100 / s.ChurnRate / float64(len(s.local.GetPeers())))
 	var mutex sync.Mutex
 	var repairs []time.Duration
@@ -89,7 +89,7 @@ func (s *scenario) measureChurn(ctx context.Context) error {
 		var replacements errgroup.Group
 		start := time.Now()
 		for offset := time.Duration(0); offset < s.Duration && concurrency.SleepUntil(ctx, start.Add(offset)) == nil; offset += period {
-			peer := s.drawPeers(1)[0]
+			peer := drawPeer()
 			replacements.Go(func() error {
 				durations, err := s.replacePeer(ctx, peer)
 				mutex.Lock()
