@@ -17,7 +17,6 @@ import (
 
 	"custody/client"
 	"custody/internal/operator/admin"
-	"custody/internal/protocol"
 	"custody/test/breakpoint"
 	"custody/test/e2e/harness"
 	"custody/test/testassert"
@@ -71,11 +70,12 @@ func TestEveryReadDecodesWhenItsHolderFails(t *testing.T) {
 			}
 			harness.WriteFileTree(t, source, files)
 			harness.ExpectTreeSummary(t, cluster.RunCommand("import", "--json", source, "scans"), 0, harness.TreeSummary{CopiedCount: len(files)})
-			var injected []protocol.PeerID
+			// Among 20 peers, four holders sometimes have more than 8 shards of a stripe.
+			var injected []*testcluster.Peer
 			for index := range sizes {
 				document := fmt.Sprint("scans/", index)
-				if holder := cluster.GetHolder(document); name == "corrupt" || !slices.Contains(injected, holder.ID) && isLossTolerated(t, cluster, append(injected, holder.ID)) {
-					injected = append(injected, holder.ID)
+				if holder := cluster.GetHolder(document); name == "corrupt" || !slices.Contains(injected, holder) && harness.IsLossTolerated(cluster, append(injected, holder)...) {
+					injected = append(injected, holder)
 					injectFault(t, cluster, document)
 				}
 				expectRanges(t, cluster.Client, document, files[fmt.Sprint(index)])
@@ -86,13 +86,6 @@ func TestEveryReadDecodesWhenItsHolderFails(t *testing.T) {
 			expectReadableTree(t, cluster, source, files)
 		})
 	}
-}
-
-// isLossTolerated reports whether every stripe keeps enough shards. Among 20 peers, four holders sometimes have more than 8 of one.
-func isLossTolerated(t *testing.T, cluster *testcluster.Cluster, holders []protocol.PeerID) bool {
-	_, status, err := cluster.Admin.GetGroupStatus(t.Context(), 0, protocol.GetGroupStatus{ExcludedHolders: holders})
-	testassert.RequireNoError(t, err)
-	return status.Parity.UndecodableCount == 0
 }
 
 // expectReadableTree checks the commands on the bucket "scans", which has the files of source.

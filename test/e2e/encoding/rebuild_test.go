@@ -109,7 +109,8 @@ func TestEncoderThatReturnsNeitherCommitsNorWipes(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, killed %t", step, isKilled), func(t *testing.T) {
 				t.Parallel()
 				options := getArchiveOptions()
-				options.UsesBreakpoints = true
+				// Two peers are away at once. Among the default's 10 holders, they could have more than 8 shards of a stripe.
+				options.UsesBreakpoints, options.PeerCount = true, 20
 				a, documents := startArchive(t, options), testcluster.GenerateDocuments("return", 40, 30_000)
 				a.PutDocuments(documents)
 				a.waitForProtection()

@@ -56,3 +56,19 @@ func ListHolders(cluster *testcluster.Cluster, names ...string) (holders []*test
 	}
 	return holders
 }
+
+// IsLossTolerated reports whether every document could be decoded without the peers.
+func IsLossTolerated(cluster *testcluster.Cluster, peers ...*testcluster.Peer) bool {
+	var query protocol.GetGroupStatus
+	for _, peer := range peers {
+		query.ExcludedHolders = append(query.ExcludedHolders, peer.ID)
+	}
+	return !slices.ContainsFunc(cluster.Admin.GetArchive().ListGroupIDs(), func(id protocol.GroupID) bool {
+		var status *protocol.GroupStatus
+		cluster.WaitUntil(fmt.Sprintf("group %d answers", id), func(ctx context.Context) (err error) {
+			_, status, err = cluster.Admin.GetGroupStatus(ctx, id, query)
+			return err
+		})
+		return status.Parity.UndecodableCount > 0
+	})
+}
