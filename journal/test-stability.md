@@ -35,6 +35,22 @@ referred to two clients with a 6 MB cache each. The cluster now drops them, and 
 On 2 cores, one case of `TestInterruptedHandoff` read an empty receiver ID. The breakpoint rewrote that file in place at each `Prepare`, and the test read it between the truncation and the write.
 The file is now replaced by a rename. No limit, timing or assertion changed.
 
+## A raid that destroyed nothing
+
+`bench --scenario raid --parity off` exited with 0 in two of three runs of its test, with every read answered. Without classes, each of the 4 groups keeps its 150 small documents in one or two batches,
+so 3 random victims among 23 peers usually held none. The scenarios that destroy peers now draw holders first.
+
+## The suite took 28 minutes
+
+| Cause | Measurement | Change |
+|---|---|---|
+| Each mutation rebuilt the core's dependents and the simulator. | One build took 25 CPU-seconds, and a typical run 1 to 5. | One executable has 260 of the 265 simulator mutations, each as a second body of its function. That saves about 6,500 CPU-seconds. |
+| Long scripts started in the order of their files, and shared their core with hundreds of seed workers. | Random seeds need about 1,800 CPU-seconds, a minute on 32 cores, yet the package took 880 s. | All tests start at once, and a run holds one of `GOMAXPROCS` slots. |
+| The simulator and the model checker competed with the real processes. | Without them the real processes take 500 s, and left 45% of the CPU time idle at one sample. | They run with `SCHED_IDLE`. |
+| The race stages mostly wait. | | The mutations run beside them. |
+
+The simulator's profile is flat: allocation has 19%, the oracle 13 to 28%, and the codec 11%. Only `observeDeletes`, with 5% in large archives, was cheap to remove.
+
 ## Tests that were changed after they were written
 
 A model that wrote none of them judged each change.

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"custody/test/testassert"
+	"custody/test/testpriority"
 )
 
 const (
@@ -96,6 +97,11 @@ var (
 	// Spin reports "errors: 0" also for a search that a limit cut short.
 	incompletePattern = regexp.MustCompile(`max search depth too small|Search not completed|out of memory`)
 )
+
+func TestMain(m *testing.M) {
+	testpriority.LowerPriority()
+	m.Run()
+}
 
 func readModel(t *testing.T, modelFileName string) []byte {
 	t.Helper()

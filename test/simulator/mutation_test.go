@@ -1,20 +1,17 @@
 package simulator
 
 import (
-	"encoding/json"
+	"cmp"
 	"flag"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
-
-	"custody/test/testassert"
 )
 
-var runsMutations = flag.Bool("mutations", false, "run TestMutationsAreCaught, which compiles the simulator once per bug")
+var runsMutations = flag.Bool("mutations", false, "run TestMutationsAreCaught, which takes minutes")
 
 // mutation is a bug that a build overlay plants in one production file.
 type mutation struct {
@@ -34,59 +31,55 @@ var withoutTimelineIDs = []mutation{
 	{file: "core/multiraft/foreign_copies.go", original: "return rolledBackCount >", replacement: "return false && rolledBackCount >"},
 }
 
-func writeCombinedOverlay(t *testing.T, applied ...mutation) string {
-	var overlay struct{ Replace map[string]string }
-	for _, m := range applied {
-		testassert.RequireNoError(t, json.Unmarshal(testassert.RequireValue(os.ReadFile(m.writeOverlay(t))), &overlay))
-	}
-	if len(overlay.Replace) != len(applied) {
-		t.Fatalf("%d mutations replace %d files, expected one file each", len(applied), len(overlay.Replace))
-	}
-	path := filepath.Join(t.TempDir(), "overlay.json")
-	testassert.RequireNoError(t, os.WriteFile(path, testassert.RequireValue(json.Marshal(overlay)), 0o600))
-	return path
-}
-
 var mutations = slices.Concat(
 	formatMutations, holderMutations, ledgerMutations, multiraftMutations, paritySeedMutations, placementMutations, recoveryMutations, repairMutations, routingMutations, stripeMutations, witnessMutations,
 )
 
-// writeOverlay returns the path of a go build overlay that applies the mutation.
-func (m mutation) writeOverlay(t *testing.T) string {
-	sourcePath, err := filepath.Abs(filepath.Join("..", "..", "internal", m.file))
-	if err != nil {
-		t.Fatal(err)
-	}
-	source, err := os.ReadFile(sourcePath)
-	if count := strings.Count(string(source), m.original); err != nil || count != 1 {
-		t.Fatalf("%s has %d occurrences of %q, expected 1: update the mutation (read error: %v)", m.file, count, m.original, err)
-	}
-	directory := t.TempDir()
-	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: mutatedPath}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for path, contents := range map[string]string{mutatedPath: strings.Replace(string(source), m.original, m.replacement, 1), overlayPath: string(overlay)} {
-		if err := os.WriteFile(path, []byte(contents), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	return overlayPath
-}
-
 func TestEachMutationMatchesTheSourceOnce(t *testing.T) {
 	t.Parallel()
+	names := map[string]bool{}
 	for _, m := range mutations {
-		t.Run(m.name, func(t *testing.T) { m.writeOverlay(t) })
+		if _, _, err := m.readSource(); err != nil {
+			t.Errorf("%s: %v", m.name, err)
+		}
+		if names[m.name] {
+			t.Errorf("two mutations have the name %q, expected one", m.name)
+		}
+		names[m.name] = true
 	}
 }
 
 // expectUnitTestFailure requires a failed test, which a build error is not.
 func (m mutation) expectUnitTestFailure(t *testing.T) {
-	command := exec.CommandContext(t.Context(), "go", "test", "-overlay", m.writeOverlay(t), "-vet=off", "../../internal/"+m.unitPackage, "-run", m.tests)
+	command := exec.CommandContext(t.Context(), "go", "test", applyMutations(t, m).writeFlag(t), "-vet=off", "../../internal/"+m.unitPackage, "-run", m.tests)
 	if output, err := command.CombinedOutput(); !strings.Contains(string(output), "--- FAIL") {
 		t.Fatalf("%s did not catch the bug: exit error %v, output:\n%s", m.tests, err, output)
+	}
+}
+
+// runTests runs the tests of the mutation in a test executable. Few threads waste few seeds beyond the first that fails.
+func (m mutation) runTests(t *testing.T, executable, activeName string, flags ...string) ([]byte, error) {
+	command := exec.CommandContext(t.Context(), executable, append([]string{"-test.run", cmp.Or(m.tests, "TestSeeds"), "-seed-count", "2000"}, flags...)...)
+	command.Env = append(os.Environ(), "GOMAXPROCS=4", mutationVariable+"="+activeName)
+	return command.CombinedOutput()
+}
+
+var seedFailurePattern = regexp.MustCompile(`seed (\d+): (at |panic).*`)
+
+// expectSeedFailure requires that a seed fails in mutated, and returns that seed.
+func (m mutation) expectSeedFailure(t *testing.T, mutated string) string {
+	output, err := m.runTests(t, mutated, m.name)
+	failure := seedFailurePattern.FindSubmatch(output)
+	if err == nil || failure == nil {
+		t.Fatalf("%q did not catch the bug: exit error %v, output:\n%s", m.tests, err, output)
+	}
+	t.Logf("%.160s", failure[0])
+	return string(failure[1])
+}
+
+func (m mutation) expectBaselinePass(t *testing.T, baseline string, flags ...string) {
+	if output, err := m.runTests(t, baseline, "", flags...); err != nil {
+		t.Fatalf("%q fails without the mutation too: exit error %v, output:\n%s", m.tests, err, output)
 	}
 }
 
@@ -95,39 +88,26 @@ func TestMutationsAreCaught(t *testing.T) {
 	if !*runsMutations {
 		t.Skip("needs the flag -mutations")
 	}
-	failurePattern := regexp.MustCompile(`seed (\d+): (at |panic).*`)
+	overlay, switchedNames := switchMutations(mutations)
+	switched := overlay.buildSimulator(t)
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			if m.unitPackage != "" {
+			defer acquireCore()()
+			switch {
+			case m.unitPackage != "":
 				m.expectUnitTestFailure(t)
-				return
-			}
-			tests := m.tests
-			if tests == "" {
-				tests = "TestSeeds"
-			}
-			newTestCommand := func(applied ...mutation) *exec.Cmd {
-				if m.ignoresTimelineIDs {
-					applied = append(applied, withoutTimelineIDs...)
+			case m.ignoresTimelineIDs:
+				m.expectSeedFailure(t, applyMutations(t, append([]mutation{m}, withoutTimelineIDs...)...).buildSimulator(t))
+				// Every seed runs, because history IDs hide a defect of this rule from the ordinary run.
+				m.expectBaselinePass(t, applyMutations(t, withoutTimelineIDs...).buildSimulator(t))
+			default:
+				mutated := switched
+				if !slices.Contains(switchedNames, m.name) {
+					mutated = applyMutations(t, m).buildSimulator(t)
 				}
-				return exec.CommandContext(t.Context(),
-					"go", "test", "-overlay", writeCombinedOverlay(t, applied...), "-vet=off", ".", "-run", tests, "-seed-count", "2000")
+				m.expectBaselinePass(t, switched, "-first-seed", m.expectSeedFailure(t, mutated), "-seed-count", "1")
 			}
-			output, err := newTestCommand(m).CombinedOutput()
-			failure := failurePattern.FindSubmatch(output)
-			if err == nil || failure == nil {
-				t.Fatalf("%s did not catch the bug: exit error %v, output:\n%s", tests, err, output)
-			}
-			// This executable has no mutation.
-			baseline := exec.CommandContext(t.Context(), os.Args[0], "-test.run", tests, "-first-seed", string(failure[1]), "-seed-count", "1")
-			if m.ignoresTimelineIDs {
-				baseline = newTestCommand() // Every seed runs, because history IDs hide a defect of this rule from the ordinary run.
-			}
-			if output, err := baseline.CombinedOutput(); err != nil {
-				t.Fatalf("%s fails without the mutation too: exit error %v, output:\n%s", tests, err, output)
-			}
-			t.Logf("%s: %.160s", tests, failure[0])
 		})
 	}
 }

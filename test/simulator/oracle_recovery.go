@@ -152,16 +152,21 @@ func (o *oracle) recordDiscard(label protocol.Label) {
 }
 
 func (o *oracle) observeDeletes() {
-	for _, id := range o.cluster.objects {
-		if object := o.objects[id]; object != nil && !object.exists && object.storedVersion != 0 && o.hasOpenDelete(id) {
+	for _, op := range o.cluster.history.operations {
+		if !op.isOpenDelete() {
+			continue
+		}
+		if object := o.objects[op.object]; object != nil && !object.exists {
 			object.storedVersion = 0
 		}
 	}
 }
 
+func (op *operation) isOpenDelete() bool { return op.kind == kindDelete && op.result == resultUnknown }
+
 func (o *oracle) hasOpenDelete(object protocol.ObjectID) bool {
 	return slices.ContainsFunc(o.cluster.history.operations, func(op *operation) bool {
-		return op.object == object && op.kind == kindDelete && op.result == resultUnknown
+		return op.object == object && op.isOpenDelete()
 	})
 }
 

@@ -31,6 +31,7 @@ func (c *cluster) interruptEvacuation() (receiver *host) {
 }
 
 func TestRecoveryFindsTheCopyOfAnInterruptedEvacuation(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
 		c.listCandidates(c.interruptEvacuation()).requireThrough(recovery.StepReport)
 		c.assertFirstObjectIs(1)
@@ -38,6 +39,7 @@ func TestRecoveryFindsTheCopyOfAnInterruptedEvacuation(t *testing.T) {
 }
 
 func TestCopyOfAnInterruptedEvacuationEvacuates(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
 		receiver := c.interruptEvacuation()
 		c.startRecovery(receiver, recovery.Options{}).requireThrough(recovery.StepReport)
@@ -48,6 +50,7 @@ func TestCopyOfAnInterruptedEvacuationEvacuates(t *testing.T) {
 }
 
 func TestTruncatedDeleteOfADeposedLeaderWipesNothing(t *testing.T) {
+	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
 		acknowledged := c.oracle.objects[c.objects[0]].record.Label
 		deposed, followers := c.getRoles()

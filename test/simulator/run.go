@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"io"
+	"runtime"
 	"time"
 
 	"custody/internal/protocol"
@@ -58,7 +59,16 @@ func drawShape(world *simnet.World) shape {
 	return size
 }
 
+// coreSlots admits one run for each core, in the order of arrival. A long run therefore has a whole core, however many tests are waiting.
+var coreSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+func acquireCore() (release func()) {
+	coreSlots <- struct{}{}
+	return func() { <-coreSlots }
+}
+
 func runScenario(seed uint64, trace io.Writer, getShape func(*simnet.World) shape, script func(*cluster)) (result Result) {
+	defer acquireCore()()
 	world := simnet.NewWorld(seed)
 	if trace != nil {
 		enableTrace(world, trace)

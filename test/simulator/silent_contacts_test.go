@@ -11,6 +11,7 @@ import (
 
 // The reader reaches the resumed revoked peers and reachableCount informed contacts without delay. Its other contacts do not answer.
 func TestPendingConfirmationsDoNotStopTheSearchForAnInformedContact(t *testing.T) {
+	t.Parallel()
 	const seedCount = 40
 	size := shape{peerCount: 24, groupCount: 1, witnessCount: 3, objectCount: 1, clientCount: 1, epoch: time.Hour}
 	for _, stopsClocks := range []bool{false, true} {

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"custody/test/testpriority"
 )
 
 var (
@@ -25,6 +27,11 @@ func TestMain(m *testing.M) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400)
 	}
+	// acquireCore limits the load. With the default of one test per core, a long test could start last.
+	if err := flag.Set("test.parallel", "1000"); err != nil {
+		panic(err)
+	}
+	testpriority.LowerPriority()
 	m.Run()
 }
 
@@ -42,6 +49,9 @@ func TestSeeds(t *testing.T) {
 	runSeeds(t, runSeed)
 }
 
+// seedSlots bounds the random seeds that run or wait for a core. The scripts, which cannot be divided, therefore end first.
+var seedSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 // runSeeds runs the seeds on all cores, and starts no further seed after a failure.
 func runSeeds(t *testing.T, run func(seed uint64) Result) {
 	count, workerCount := *seedCount, runtime.GOMAXPROCS(0)
@@ -54,17 +64,22 @@ func runSeeds(t *testing.T, run func(seed uint64) Result) {
 	results := make([]Result, count)
 	var startedCount atomic.Uint64
 	var hasFailed atomic.Bool
+	runNextSeed := func() (hasRun bool) {
+		seedSlots <- struct{}{}
+		defer func() { <-seedSlots }()
+		index := startedCount.Add(1) - 1
+		if index >= count || hasFailed.Load() {
+			return false
+		}
+		if results[index] = run(*firstSeed + index); results[index].Err != nil {
+			hasFailed.Store(true)
+		}
+		return true
+	}
 	var workers sync.WaitGroup
 	for range workerCount {
 		workers.Go(func() {
-			for !hasFailed.Load() {
-				index := startedCount.Add(1) - 1
-				if index >= count {
-					return
-				}
-				if results[index] = run(*firstSeed + index); results[index].Err != nil {
-					hasFailed.Store(true)
-				}
+			for runNextSeed() {
 			}
 		})
 	}
