@@ -4,13 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"net/url"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"custody/internal/base/textfile"
 	"custody/internal/frontend/dashboard"
+	"custody/internal/frontend/webpage"
 	"custody/internal/frontend/webserver"
 )
 
@@ -54,15 +54,14 @@ func readDashboardToken(path string) (string, error) {
 	if token == "" || strings.ContainsFunc(token, func(character rune) bool { return character <= ' ' || character > '~' }) {
 		return "", newUsageError("--token-file %s has no valid token, expected one word of printable ASCII characters", path)
 	}
-	if err := dashboard.ValidateToken(token); err != nil {
+	if err := webpage.ValidateToken(token); err != nil {
 		return "", newUsageError("--token-file: %w", err)
 	}
 	return token, nil
 }
 
-// formatDashboardURL puts token in the fragment, which browsers send to no server.
 func formatDashboardURL(listener *webserver.Listener, token string) string {
-	return listener.GetURL() + "/#token=" + url.QueryEscape(token)
+	return webpage.FormatURL(listener.GetURL(), token)
 }
 
 // serveDashboard returns nil when ctx ends.

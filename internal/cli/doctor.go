@@ -65,7 +65,7 @@ func runDoctor(ctx context.Context, app *application, flag *dataDirectoryFlag) e
 	}
 	ctx, cancel := app.applyTimeout(ctx, defaultDoctorTimeout)
 	defer cancel()
-	diagnosis, err := volunteer.Diagnose(ctx, directory)
+	diagnosis, err := volunteer.Diagnose(ctx, directory, volunteer.ReadEveryCopy)
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func runDoctor(ctx context.Context, app *application, flag *dataDirectoryFlag) e
 	if err := app.printVerdict(report.Verdict); err != nil {
 		return err
 	}
-	if err := app.printResult(report, "Peer %s holds %s.\n", report.ID, describeContents(diagnosis.Progress)); err != nil {
+	if err := app.printResult(report, "Peer %s holds %s.\n", report.ID, volunteer.DescribeContents(diagnosis.Progress)); err != nil {
 		return err
 	}
 	if !app.isJSON {

@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 
-	"custody/internal/base/units"
 	"custody/internal/peer/volunteer"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
@@ -25,11 +23,8 @@ const (
 	peerStartTimeout = 3 * time.Second
 	// readErrorTimeout is how long the command waits for a disk that returns I/O errors to recover.
 	readErrorTimeout = 20 * time.Second
-	// unlabelledBytesTimeout is how long the command waits for the witnesses to name the documents that such bytes may belong to.
-	unlabelledBytesTimeout = 15 * time.Second
 
-	unlabelledBytesText = "encrypted bytes without a label"
-	keepRunningHints    = "Keep this machine on and online. What is still here when it goes off is lost to the archive until it runs again."
+	keepRunningHints = "Keep this machine on and online. What is still here when it goes off is lost to the archive until it runs again."
 )
 
 // diskReport is the JSON form of volunteer.Progress.
@@ -76,7 +71,6 @@ type evacuation struct {
 
 	discardsDamaged bool
 	readErrorSince  time.Time       // Zero unless the obstacle is a read error.
-	unlabelledSince time.Time       // Zero unless the disk has unlabelled bytes and no copy.
 	listedLines     map[string]bool // What listDamage has printed.
 
 	hasReportedNoDocument bool
@@ -104,16 +98,12 @@ func recordState(app *application, directory *datadir.Directory, state protocol.
 		app.printNotice("NOT RECORDED yet, and no document can be erased, because %s.", protocol.RefusalHungDisk.DescribeFault())
 	})
 	defer notice.Stop()
-	err := directory.UpdateState(func(previous protocol.PeerState) protocol.PeerState {
+	return volunteer.RecordState(directory, func(previous protocol.PeerState) protocol.PeerState {
 		if previous == protocol.PeerDanger && state == protocol.PeerLeaving {
 			app.printNotice("Leaving replaces the danger report, so the upload limit applies again.")
 		}
 		return state
 	})
-	if err != nil && !errors.Is(err, fs.ErrPermission) {
-		return fmt.Errorf("NOT RECORDED, and no document can be erased, because %s (%w)", protocol.RefusalUnwritableDisk.DescribeFault(), err)
-	}
-	return err
 }
 
 // printMessage prints text that is not part of the result. With --json it goes to stderr.
@@ -133,7 +123,7 @@ func (e *evacuation) waitForCompletion(ctx context.Context) error {
 		// The last sample is not cut short, so that it describes the peer and not the timeout.
 		progress, err := e.monitor.GetProgress(context.WithoutCancel(ctx))
 		isDamageFinal := e.trackReadErrors(progress) && progress.HasOnlyDamagedCopies()
-		isDiscardDue := e.trackUnlabelledBytes(progress) || isDamageFinal || progress.Obstacle == volunteer.ObstacleStopped
+		isDiscardDue := progress.AreUnlabelledBytesOverdue || isDamageFinal || progress.Obstacle == volunteer.ObstacleStopped
 		if err == nil && e.discardsDamaged && progress.State != protocol.PeerActive && isDiscardDue {
 			err = volunteer.DiscardDamaged(context.WithoutCancel(ctx), e.directory, progress, e.listDiscarded)
 		}
@@ -171,20 +161,6 @@ func (e *evacuation) trackReadErrors(progress volunteer.Progress) bool {
 		e.readErrorSince = time.Now()
 	}
 	return time.Since(e.readErrorSince) > readErrorTimeout
-}
-
-// trackUnlabelledBytes reports whether a running peer has had only unlabelled bytes for unlabelledBytesTimeout.
-func (e *evacuation) trackUnlabelledBytes(progress volunteer.Progress) bool {
-	if !progress.IsRunning || !progress.HasUnlabelledBytes || progress.CopyCount+progress.DamagedLabelCount > 0 {
-		e.unlabelledSince = time.Time{}
-	} else if e.unlabelledSince.IsZero() {
-		e.unlabelledSince = time.Now()
-	}
-	return e.areUnlabelledBytesOverdue()
-}
-
-func (e *evacuation) areUnlabelledBytesOverdue() bool {
-	return !e.unlabelledSince.IsZero() && time.Since(e.unlabelledSince) > unlabelledBytesTimeout
 }
 
 // isComplete waits for a departing peer to exit, because only then have the others learned that it has left.
@@ -269,7 +245,7 @@ func (e *evacuation) listDamage(prefix string, progress volunteer.Progress) {
 		lines = append(lines, english.Plural(progress.DamagedLabelCount, "damaged label", ""))
 	}
 	if progress.HasUnlabelledBytes {
-		lines = append(lines, unlabelledBytesText)
+		lines = append(lines, volunteer.UnlabelledBytesText)
 	}
 	for _, line := range lines {
 		if !e.listedLines[line] {
@@ -295,75 +271,6 @@ func (e *evacuation) reportUnfinished(progress volunteer.Progress, isInterrupted
 }
 
 func (e *evacuation) describeProgress(progress volunteer.Progress) string {
-	return fmt.Sprintf("Still here: %s. %s", describeContents(progress), e.describeOutlook(progress))
-}
-
-func (e *evacuation) describeOutlook(progress volunteer.Progress) string {
-	switch {
-	case progress.Obstacle == volunteer.ObstaclePaused:
-		return "The peer was paused by your limits, and is starting."
-	case !progress.IsRunning && !progress.IsAwaitingProcess():
-		return fmt.Sprintf("The peer is NOT RUNNING, so nothing can be sent. Start it with `%s`.", e.flag.formatCommand("peer"))
-	case progress.Obstacle == volunteer.ObstacleUnresponsive:
-		return fmt.Sprintf("The peer does not respond. If that lasts, stop it and start it again with `%s`.", e.flag.formatCommand("peer"))
-	case protocol.RefusalReason(progress.Obstacle).DescribeFault() != "":
-		return fmt.Sprintf("Nothing can leave, because %s. The peer keeps trying.", protocol.RefusalReason(progress.Obstacle).DescribeFault())
-	case progress.Obstacle == volunteer.ObstacleWriteError:
-		return fmt.Sprintf("The disk refuses writes (%s). Free space, or repair the disk; the peer keeps trying.", progress.WriteError)
-	case progress.Obstacle == volunteer.ObstacleReadError:
-		return "The disk returns read errors. Check it and its cable; the peer keeps trying."
-	case progress.HasUnlabelledBytes && (progress.IsRevoked || e.areUnlabelledBytesOverdue()):
-		return fmt.Sprintf("These bytes have no key, and are usually the rest of wiped documents or of an interrupted transfer. Only the witnesses can rule out a document, "+
-			"but a group does not answer, is being recovered or has lost a document of which they may be a copy, or cannot vouch for this revoked peer. "+
-			"To erase the bytes anyway, run `%s`.", e.flag.formatCommand("danger --discard-damaged"))
-	case progress.HasUnlabelledBytes:
-		return "The peer has just started, and waits some seconds for the witnesses to name any document that it should have."
-	case progress.Obstacle == volunteer.ObstacleRevoked && progress.CopyCount == 0:
-		return "This peer is revoked, and deletes each witness log once its group has removed it. If that lasts, the group lacks a majority or " +
-			"another peer, or the peers that answer run an earlier release: ask the administrator to run `custody status`."
-	case progress.Obstacle == volunteer.ObstacleRevoked:
-		return fmt.Sprintf("This peer is revoked, so it may send nothing until the administrator runs `custody salvage %s`. Ask for that now.", e.directory.Identity.ID)
-	case progress.Obstacle == volunteer.ObstacleUndecided:
-		return "The witnesses cannot yet tell whether some documents are current or spare. Ask the administrator to finish `custody recover-group` if a recovery is running, " +
-			"and otherwise to bring back or revoke the holder with a faulty disk, which `custody peers` may list as unreachable."
-	case progress.Obstacle == volunteer.ObstacleStalled && progress.CopyCount == len(progress.Damaged):
-		return "The witness logs are not being taken over: their groups lack a majority or another peer, or this peer cannot reach enough of their witnesses to confirm the takeover. " +
-			"Check the internet connection, and tell the administrator; the peer keeps trying."
-	case progress.Obstacle == volunteer.ObstacleStalled:
-		return fmt.Sprintf("Nothing is leaving. Run `%s`, and restart the peer if it finds no cause.", e.flag.formatCommand("doctor"))
-	case progress.Obstacle == volunteer.ObstacleNoMajority:
-		return "Some documents' witnesses cannot be reached. Check the internet connection; the peer keeps trying."
-	case progress.Obstacle == volunteer.ObstacleNoReceiver:
-		return "No eligible receiver: the other peers are unreachable, full, in danger or the witnesses of these documents. The peer keeps trying."
-	case progress.IsEmpty && e.directory.Identity.CheckExpiry() != nil:
-		return "The disk is empty, but the certificate has expired, so the peer cannot announce that it has left. Ask the administrator to renew or revoke it."
-	case progress.IsEmpty && progress.IsStateUnconfirmed:
-		return "The disk is empty, but other peers have not confirmed that this one leaves. Check the internet connection; the peer keeps trying."
-	case progress.IsEmpty:
-		return "The other peers are being told that this one has left."
-	case progress.CopyCount == len(progress.Damaged):
-		return "Other peers are taking over the witness logs. That usually takes seconds, if enough peers are available."
-	}
-	estimate := max(progress.RemainingTime.Round(time.Second), time.Second)
-	if progress.IsRateAssumed {
-		return fmt.Sprintf("About %s left, if your uplink is %s.", estimate, volunteer.AssumedUploadRate)
-	}
-	return fmt.Sprintf("About %s left.", estimate)
-}
-
-func describeContents(progress volunteer.Progress) string {
-	documents := fmt.Sprintf("%s (%s)", english.Plural(progress.GetDocumentCount(), "document", ""), units.Size(progress.ByteCount-progress.ParityByteCount))
-	if progress.ParityCount > 0 {
-		documents += fmt.Sprintf(", %s (%s)", english.Plural(progress.ParityCount, "parity object", ""), units.Size(progress.ParityByteCount))
-	}
-	if progress.HasUnlabelledBytes {
-		documents += ", " + unlabelledBytesText
-	}
-	switch {
-	case progress.ReplicaCount > 0:
-		return documents + " and the witness logs of " + english.Plural(progress.ReplicaCount, "group", "")
-	case progress.HasWitnessLog:
-		return documents + " and a witness log"
-	}
-	return documents
+	describer := volunteer.Describer{Directory: e.directory, FormatCommand: e.flag.formatCommand}
+	return fmt.Sprintf("Still here: %s. %s", volunteer.DescribeContents(progress), describer.DescribeOutlook(progress))
 }

@@ -14,9 +14,11 @@ import (
 
 	"custody/internal/base/fsutil"
 	"custody/internal/base/units"
+	"custody/internal/frontend/peerpage"
 	"custody/internal/operator/localarchive"
 	"custody/internal/peer"
 	"custody/internal/peer/allowance"
+	"custody/internal/peer/volunteer"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
 )
@@ -45,7 +47,8 @@ On SIGTERM or Ctrl-C the peer hands off documents and witness seats for as long 
 --stop-timeout. A second signal ends it at once. Documents that stay cannot be read until it runs again.
 SIGHUP stops it in the same way, with exit code 1.
 
-Outside its active hours, and once its monthly traffic is used up, the peer hands off, prints "paused" and waits.`,
+Outside its active hours, and once its monthly traffic is used up, the peer hands off, prints "paused" and waits.
+'custody page' prints the address of the peer's page.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runPeer(command, app, &options) },
 	}
@@ -82,8 +85,14 @@ func runPeer(command *cobra.Command, app *application, options *peerOptions) err
 		defer signal.Stop(hangups)
 	}
 	logger := app.createLogger(options.logLevel)
+	var pagePort uint16
+	if !settings.DisablePage {
+		var stopPage func()
+		pagePort, stopPage = peerpage.Start(volunteer.Describer{Directory: directory, FormatCommand: options.directory.formatCommand}, logger)
+		defer stopPage()
+	}
 	err = peer.Serve(command.Context(), peer.Config{
-		Directory: directory, Settings: settings, StopTimeout: options.stopTimeout, Logger: logger,
+		Directory: directory, Settings: settings, StopTimeout: options.stopTimeout, Logger: logger, PagePort: pagePort,
 		AbortStop: secondSignal, OnStopProgress: app.newStopPrinter(logger), OnStart: app.printPeerStart,
 		OnPause: func(pause allowance.Pause) { _ = app.printLine("%s", pause) }, // The output of a service never fails.
 	})

@@ -14,7 +14,7 @@ const dataDirectoryVariable = "CUSTODY_DATA_DIR"
 
 func newVolunteerCommands(app *application) []*cobra.Command {
 	return []*cobra.Command{
-		newJoinCommand(app), newPeerCommand(app), newDoctorCommand(app),
+		newJoinCommand(app), newPeerCommand(app), newPageCommand(app), newDoctorCommand(app), newPauseCommand(app), newResumeCommand(app),
 		newDangerCommand(app), newLeaveCommand(app), newInspectCommand(app), newServiceCommand(app),
 	}
 }

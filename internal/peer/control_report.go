@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 
-	"custody/internal/base/units"
 	"custody/internal/peer/control"
 	"custody/internal/protocol"
 )
@@ -45,6 +44,7 @@ func (p *Peer) collectReport(request control.Request) (control.Report, error) {
 		})
 	})
 	report.HasSegmentLimit = p.host.Endpoint.HasSegmentLimit()
+	report.Traffic, report.IsPausing, report.PagePort = p.limitMonitor.getTraffic(), p.limitMonitor.isPausing.Load(), p.config.PagePort
 	p.addProcessCounters(&report.Status)
 	return report, err
 }
@@ -77,11 +77,6 @@ func (p *Peer) createReport() control.Report {
 	}
 	if err := cmp.Or(p.disk.wipeErr, p.disk.witnessLogErr, p.tableSaver.reductionErr); err != nil {
 		report.WriteError = err.Error()
-	}
-	if limit := p.config.Settings.MaxMonthlyTraffic; limit > 0 {
-		report.Traffic = &control.Traffic{
-			Limit: limit, Used: units.Size(p.limitMonitor.usedByteCount.Load()), LoadLimit: units.Size(p.limitMonitor.loadLimit.Load()),
-		}
 	}
 	copies := p.node.Holder.GetStatus()
 	report.DamagedLabelCount = copies.DamagedLabelCount

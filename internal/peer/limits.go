@@ -5,33 +5,42 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"custody/internal/base/units"
 	"custody/internal/peer/allowance"
+	"custody/internal/peer/control"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
 )
 
 var errPaused = errors.New("the volunteer's limits allow no further traffic")
 
-// limitMonitor counts the traffic of a running peer, and ends its run in time for the volunteer's limits.
+// limitMonitor counts the traffic of a running peer, and ends its run in time for the volunteer's limits or pause.
 type limitMonitor struct {
 	peer   *Peer
 	limits allowance.Limits
 
-	// These two are also read by events.
-	loadLimit, usedByteCount atomic.Int64
+	loadLimit atomic.Int64 // Events also read it.
 
-	usage, savedUsage allowance.Usage
-	countedByteCount  uint64 // The part of this run's traffic that usage includes.
-	hasSaveFailed     atomic.Bool
-	isSaving          atomic.Bool
-	pause             allowance.Pause
+	isPauseRecorded atomic.Bool
+	isPausing       atomic.Bool
+	pauseNotices    chan struct{} // Makes watchLimits check at once.
+
+	usageMutex       sync.Mutex // Guards the next two.
+	usage            allowance.Usage
+	countedByteCount uint64 // The part of this run's traffic that usage includes.
+
+	savedUsage    allowance.Usage
+	hasSaveFailed atomic.Bool
+	isSaving      atomic.Bool
+	pause         allowance.Pause
 }
 
 func newLimitMonitor(p *Peer) *limitMonitor {
-	m := &limitMonitor{peer: p, limits: p.config.Settings.GetLimits(), usage: readUsage(p.config, p.disk.Locked)}
+	m := &limitMonitor{peer: p, limits: p.config.Settings.GetLimits(), usage: readUsage(p.config, p.disk.Locked), pauseNotices: make(chan struct{}, 1)}
 	// A peer with a monthly limit accepts nothing until its first check.
 	if m.limits.MonthlyTraffic == 0 {
 		m.loadLimit.Store(math.MaxInt64)
@@ -52,11 +61,27 @@ func readUsage(config Config, locked *datadir.Locked) allowance.Usage {
 
 // watchLimits calls beginStop once the peer must hand off, and ends the peer's lifetime once its traffic must end. It returns with that lifetime.
 func (m *limitMonitor) watchLimits(beginStop context.CancelFunc) {
-	for p := m.peer; m.limits != (allowance.Limits{}) && p.lifetime.Err() == nil; {
+	var ticks <-chan time.Time // A peer without limits needs no timer.
+	if m.limits != (allowance.Limits{}) {
+		ticks = time.Tick(allowance.CheckInterval)
+	}
+	for p := m.peer; p.lifetime.Err() == nil; {
 		m.checkLimits(beginStop)
 		select {
 		case <-p.lifetime.Done():
-		case <-time.After(allowance.CheckInterval):
+		case <-ticks:
+		case <-m.pauseNotices:
+		}
+	}
+}
+
+// setPauseRecorded passes on what the caller has read, because watchLimits must not wait for the disk.
+func (m *limitMonitor) setPauseRecorded(isRecorded bool) {
+	m.isPauseRecorded.Store(isRecorded)
+	if isRecorded {
+		select {
+		case m.pauseNotices <- struct{}{}:
+		default:
 		}
 	}
 }
@@ -72,39 +97,54 @@ func (m *limitMonitor) checkLimits(beginStop context.CancelFunc) {
 	}) {
 		return
 	}
-	m.countTraffic(now)
-	m.saveUsageAhead()
-	m.loadLimit.Store(m.limits.GetLoadLimit(now, m.usage, epoch))
+	usage := m.countTraffic(now)
+	m.saveUsageAhead(usage)
+	m.loadLimit.Store(m.limits.GetLoadLimit(now, usage, epoch))
 	if areLimitsLifted {
 		return
 	}
-	if due := m.limits.FindPause(now, m.usage, reserve); due.IncludesTime(now) && !m.pause.IncludesTime(now) {
+	due := m.limits.FindPause(now, usage, reserve)
+	if !due.IncludesTime(now) && m.isPauseRecorded.Load() {
+		due = allowance.ManualPause
+	}
+	if due != (allowance.Pause{}) && due != m.pause && !m.pause.IncludesTime(now) {
 		p.logger.Info("handing off before a pause", "reason", due.Reason)
 		m.pause = due
+		m.isPausing.Store(true)
 		beginStop()
 	}
-	if m.limits.FindPause(now, m.usage, allowance.Reserve{}).IncludesTime(now) {
+	if m.limits.FindPause(now, usage, allowance.Reserve{}).IncludesTime(now) {
 		p.stop(errPaused)
 	}
 }
 
-func (m *limitMonitor) countTraffic(now time.Time) {
+func (m *limitMonitor) countTraffic(now time.Time) allowance.Usage {
+	m.usageMutex.Lock()
+	defer m.usageMutex.Unlock()
 	statistics := m.peer.host.Endpoint.GetStatistics()
 	total := statistics.WireSentByteCount + statistics.WireReceivedByteCount
 	m.usage.AddBytes(now, int64(total-m.countedByteCount))
 	m.countedByteCount = total
-	m.usedByteCount.Store(m.usage.ByteCount)
+	return m.usage
+}
+
+func (m *limitMonitor) getTraffic() control.Traffic {
+	traffic := control.Traffic{Used: units.Size(m.countTraffic(time.Now()).ByteCount), Limit: m.limits.MonthlyTraffic}
+	if traffic.Limit > 0 {
+		traffic.LoadLimit = units.Size(m.loadLimit.Load())
+	}
+	return traffic
 }
 
 // saveUsageAhead keeps the saved count above the real one, so that a crash can only overstate the traffic.
 // It writes in the background, because a hung disk must not stop the checks.
-func (m *limitMonitor) saveUsageAhead() {
+func (m *limitMonitor) saveUsageAhead(usage allowance.Usage) {
 	lead := m.limits.GetSavedLead()
-	isDue := m.usage.Month != m.savedUsage.Month || m.usage.ByteCount+lead/2 > m.savedUsage.ByteCount || m.hasSaveFailed.Load()
+	isDue := usage.Month != m.savedUsage.Month || usage.ByteCount+lead/2 > m.savedUsage.ByteCount || m.hasSaveFailed.Load()
 	if m.limits.MonthlyTraffic == 0 || !isDue || m.isSaving.Swap(true) {
 		return
 	}
-	saved := allowance.Usage{Month: m.usage.Month, ByteCount: m.usage.ByteCount + lead}
+	saved := allowance.Usage{Month: usage.Month, ByteCount: usage.ByteCount + lead}
 	m.savedUsage = saved
 	m.peer.tasks.Go(func() {
 		defer m.isSaving.Store(false)
@@ -113,10 +153,12 @@ func (m *limitMonitor) saveUsageAhead() {
 }
 
 // saveFinalUsage must run after the last connection has closed.
-func (m *limitMonitor) saveFinalUsage() {
-	if m.limits.MonthlyTraffic > 0 {
-		m.countTraffic(time.Now())
-		m.saveUsage(m.usage)
+func (m *limitMonitor) saveFinalUsage() { m.saveUsage(m.countTraffic(time.Now())) }
+
+// saveUnlimitedUsage saves a count that only informs the volunteer. With a limit, it would overwrite the lead of saveUsageAhead.
+func (m *limitMonitor) saveUnlimitedUsage() {
+	if m.limits.MonthlyTraffic == 0 {
+		m.saveUsage(m.countTraffic(time.Now()))
 	}
 }
 
@@ -125,7 +167,7 @@ func (m *limitMonitor) saveUsage(usage allowance.Usage) {
 	if err == nil {
 		err = m.peer.disk.WriteTraffic(usage)
 	}
-	if hadFailed := m.hasSaveFailed.Swap(err != nil); err != nil && !hadFailed {
+	if hadFailed := m.hasSaveFailed.Swap(err != nil); err != nil && !hadFailed && m.limits.MonthlyTraffic > 0 {
 		m.peer.logger.Warn("saving this month's traffic failed, so a restart would undercount it", "error", err)
 	}
 }

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"custody/internal/base/fsutil"
+	"custody/internal/base/units"
 	"custody/internal/peer/allowance"
 	"custody/internal/peer/control"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
 )
 
-// Serve runs the peer whenever the volunteer's limits allow that, until ctx ends, the peer has left the archive, or it fails.
+// Serve runs the peer whenever the volunteer's limits and pause allow that, until ctx ends, the peer has left the archive, or it fails.
 // Each pause is a planned stop, and ends with a new start.
 func Serve(ctx context.Context, config Config) error {
 	for pause := (allowance.Pause{}); ; {
@@ -36,7 +37,7 @@ func Serve(ctx context.Context, config Config) error {
 // answers the volunteer's commands. The pause of the last run outlasts its cause, because an empty peer needs a smaller reserve.
 func awaitAllowance(ctx context.Context, config Config, pause allowance.Pause) (err error) {
 	limits := config.Settings.GetLimits()
-	if limits == (allowance.Limits{}) {
+	if limits == (allowance.Limits{}) && !config.Directory.IsPauseRecorded() {
 		return nil
 	}
 	locked, err := config.Directory.Lock()
@@ -49,11 +50,19 @@ func awaitAllowance(ctx context.Context, config Config, pause allowance.Pause) (
 		if now := time.Now(); !pause.IncludesTime(now) {
 			pause = limits.FindPause(now, usage, limits.GetReserve(0, 0))
 		}
-		if pause == (allowance.Pause{}) || areLimitsLifted(locked) {
+		current := pause
+		if locked.IsPauseRecorded() {
+			current = allowance.ManualPause
+		}
+		if current == (allowance.Pause{}) || areLimitsLifted(locked) {
 			break
 		}
-		config.OnPause(pause)
-		if err := waitDuringPause(ctx, locked, pause); err != nil {
+		config.OnPause(current)
+		usage.AddBytes(time.Now(), 0)
+		report := control.Report{
+			Pause: current.String(), Traffic: control.Traffic{Used: units.Size(usage.ByteCount), Limit: limits.MonthlyTraffic}, PagePort: config.PagePort,
+		}
+		if err := waitDuringPause(ctx, locked, current, report); err != nil {
 			return err
 		}
 	}
@@ -67,15 +76,16 @@ func areLimitsLifted(locked *datadir.Locked) bool {
 }
 
 // waitDuringPause polls the wall clock, because a timer does not advance during a suspend.
-func waitDuringPause(ctx context.Context, locked *datadir.Locked, pause allowance.Pause) error {
+func waitDuringPause(ctx context.Context, locked *datadir.Locked, pause allowance.Pause, report control.Report) error {
 	server := control.NewServer(locked.Path, func(request control.Request) (control.Report, error) {
 		if request.ClearDamage || request.DiscardDamaged {
 			return control.Report{}, errors.New("the peer is " + pause.String() + ": stop it, and repeat the command")
 		}
-		return control.Report{Pause: pause.String()}, nil
+		return report, nil
 	})
 	defer server.Close()
-	for ctx.Err() == nil && pause.IncludesTime(time.Now()) && !areLimitsLifted(locked) {
+	isManual := pause == allowance.ManualPause
+	for ctx.Err() == nil && locked.IsPauseRecorded() == isManual && (isManual || pause.IncludesTime(time.Now())) && !areLimitsLifted(locked) {
 		if err := errors.Join(locked.CheckPresent(), fsutil.IgnoreUnwritable(server.EnsureSocket())); err != nil {
 			return err
 		}

@@ -44,6 +44,7 @@ type Config struct {
 	Settings    datadir.Config
 	StopTimeout time.Duration // How long Run hands off copies and seats after its context ends.
 	Logger      *slog.Logger
+	PagePort    uint16 // Where this process serves the volunteer's page, or zero. The peer only reports it.
 	// AbortStop, if not nil, ends those handoffs when it is closed.
 	AbortStop <-chan struct{}
 	// OnStopProgress, if not nil, runs repeatedly during those handoffs, on the goroutine of Run.

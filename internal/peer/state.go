@@ -17,7 +17,7 @@ const (
 
 var errLeft = errors.New("the peer has left the archive")
 
-// applyRecordedState announces the state that a command recorded in the data directory, and completes a departure.
+// applyRecordedState applies the state and the pause that a command recorded in the data directory, and completes a departure.
 // An unreadable state counts as danger.
 func (p *Peer) applyRecordedState() error {
 	p.stateMutex.Lock()
@@ -43,6 +43,7 @@ func (p *Peer) applyRecordedState() error {
 		// A peer that has left cannot start again, so it first shows that it can announce a state. An expired one may not announce "left".
 		mayLeave = p.isEmpty() && p.stateAnnouncer.isConfirmed() && (p.disk.Identity.CheckExpiry() == nil || p.node.IsRevoked())
 	})
+	p.limitMonitor.setPauseRecorded(p.disk.IsPauseRecorded())
 	if state != protocol.PeerLeaving || !mayLeave {
 		return nil
 	}

@@ -13,7 +13,10 @@ const uptimeSaveInterval = 10 * time.Minute
 func (p *Peer) scheduleUptimeSave() {
 	p.host.Reactor.RunAfter(uptimeSaveInterval, func() {
 		uptime := p.node.GetUptime()
-		p.tasks.Go(func() { p.saveUptime(uptime) })
+		p.tasks.Go(func() {
+			p.saveUptime(uptime)
+			p.limitMonitor.saveUnlimitedUsage()
+		})
 		p.scheduleUptimeSave()
 	})
 }

@@ -7,15 +7,14 @@ package dashboard
 import (
 	"context"
 	"embed"
-	"encoding/json"
 	"errors"
-	"io/fs"
 	"iter"
 	"log/slog"
 	"net/http"
 	"strconv"
 
 	"custody/client"
+	"custody/internal/frontend/webpage"
 	"custody/internal/frontend/webserver"
 	"custody/internal/operator/admin"
 	"custody/internal/protocol"
@@ -50,30 +49,22 @@ type Config struct {
 
 // Serve answers requests until ctx ends, and then returns nil. It closes listener.
 func Serve(ctx context.Context, listener *webserver.Listener, config Config) error {
-	if err := ValidateToken(config.Token); err != nil {
+	if err := webpage.ValidateToken(config.Token); err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	handler, err := newHandler(ctx, config)
-	if err != nil {
-		return errors.Join(err, listener.Close())
-	}
-	return listener.Serve(ctx, handler, config.Logger)
+	return listener.Serve(ctx, newHandler(ctx, config), config.Logger)
 }
 
 // newHandler returns the page and its API. The poller stops when ctx ends.
-func newHandler(ctx context.Context, config Config) (http.Handler, error) {
-	files, err := fs.Sub(assets, "assets")
-	if err != nil {
-		return nil, err
-	}
+func newHandler(ctx context.Context, config Config) http.Handler {
 	surveys := &poller{lifetime: ctx, surveyor: config.Surveyor}
-	mux := http.NewServeMux()
-	mux.Handle("GET /", http.FileServerFS(files))
-	mux.Handle("GET /api/", requireToken(config.Token, newAPI(surveys, config.Catalog)))
-	mux.Handle("GET /metrics", requireToken(config.Token, serveMetrics(surveys)))
-	return protectPage(mux), nil
+	getToken := func() string { return config.Token }
+	mux := webpage.NewMux(assets)
+	mux.Handle("GET /api/", webpage.RequireToken(getToken, newAPI(surveys, config.Catalog)))
+	mux.Handle("GET /metrics", webpage.RequireToken(getToken, serveMetrics(surveys)))
+	return webpage.ProtectPage(mux)
 }
 
 func newAPI(surveys *poller, catalog Catalog) http.Handler {
@@ -104,8 +95,7 @@ func serveView[View any](surveys *poller, getView func(*http.Request, *snapshot)
 			http.Error(response, err.Error(), getErrorStatus(err))
 			return
 		}
-		response.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(response).Encode(view) // A failure means that the browser has disconnected.
+		webpage.WriteJSON(response, view)
 	}
 }
 

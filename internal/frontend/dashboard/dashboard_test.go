@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"custody/internal/base/health"
+	"custody/internal/frontend/webpage"
 	"custody/internal/operator/admin"
 	"custody/internal/protocol"
 )
@@ -49,11 +50,7 @@ func (*countingSurveyor) IsReportCurrent(admin.ReportBasis) bool { return true }
 
 func newTestHandler(t *testing.T, surveyor Surveyor) http.Handler {
 	t.Helper()
-	handler, err := newHandler(t.Context(), Config{Surveyor: surveyor, Token: testToken})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return handler
+	return newHandler(t.Context(), Config{Surveyor: surveyor, Token: testToken})
 }
 
 func sendRequest(handler http.Handler, url, token string) *httptest.ResponseRecorder {
@@ -81,7 +78,7 @@ func TestAccess(t *testing.T) {
 			t.Errorf("%+v: status is %d", testCase, response.Code)
 		}
 	}
-	if ValidateToken("") == nil || ValidateToken("short") == nil {
+	if webpage.ValidateToken("") == nil || webpage.ValidateToken("short") == nil {
 		t.Error("ValidateToken accepted a missing or short token")
 	}
 }

@@ -17,7 +17,7 @@ const (
 	pollIntervalPerPeer = time.Millisecond
 	watchTimeout        = 5 * time.Second // The poller stops when no browser has asked for this long.
 	surveyTimeout       = 2 * time.Minute
-	firstResultTimeout  = 10 * time.Second // Below the request timeout of api.js.
+	firstResultTimeout  = 10 * time.Second // Below the request timeout of request.js.
 )
 
 var errSurveyPending = errors.New("the survey of the archive has not finished")

@@ -66,6 +66,9 @@ type Pause struct {
 	Start, End time.Time
 }
 
+// ManualPause lasts until the volunteer resumes the peer, so it includes no time.
+var ManualPause = Pause{Reason: "you paused it"}
+
 // IncludesTime is false before Start, because the clock has then been corrected.
 func (p Pause) IncludesTime(now time.Time) bool {
 	wallTime := now.Round(0) // Otherwise Before would compare the monotonic readings, which no correction changes.
@@ -73,6 +76,9 @@ func (p Pause) IncludesTime(now time.Time) bool {
 }
 
 func (p Pause) String() string {
+	if p == ManualPause {
+		return "paused until you resume it"
+	}
 	return fmt.Sprintf("paused until %s, because %s", p.End.Format("2006-01-02 15:04"), p.Reason)
 }
 

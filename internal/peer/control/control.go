@@ -27,14 +27,16 @@ type Request struct {
 
 // Report describes a running peer.
 type Report struct {
-	// Pause, if not empty, tells why and how long the peer waits for the volunteer's limits. No other field is set then.
-	Pause   string
-	Traffic *Traffic // Nil without a monthly limit.
+	// Pause, if not empty, tells why and how long the peer waits for the volunteer's limits. Only these three fields are set then.
+	Pause    string
+	Traffic  Traffic
+	PagePort uint16 // The loopback port of the volunteer's page, or zero if the peer serves none.
 
 	Status             protocol.PeerStatus
 	IsAlerted          bool // The administrator has put the peer in danger.
 	IsDraining         bool // By an order of the administrator.
 	IsRevoked          bool
+	IsPausing          bool // The peer hands off before a pause.
 	IsOutdated         bool // The archive's target format is newer than this release.
 	IsStateUnconfirmed bool // Too few other peers have acknowledged the state of Status.Record.
 	HasWitnessLog      bool
@@ -50,8 +52,9 @@ type Report struct {
 
 // Traffic describes the current month.
 type Traffic struct {
-	Limit, Used units.Size
-	LoadLimit   units.Size // The most that the peer may hold with the remainder.
+	Used      units.Size
+	Limit     units.Size // Zero without a monthly limit.
+	LoadLimit units.Size // The most that the peer may hold with the remainder of Limit.
 }
 
 // DamagedCopy is a copy that cannot be handed off.

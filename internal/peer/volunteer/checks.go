@@ -69,8 +69,17 @@ func (d Diagnosis) GetVerdict() health.Verdict {
 	return health.NewVerdict("this peer passes every check", findings)
 }
 
+// CopyCheck selects how Diagnose judges the copies.
+type CopyCheck bool
+
+// The kinds of CopyCheck.
+const (
+	ReadEveryCopy  CopyCheck = true
+	TrustScrubbing CopyCheck = false // It lists only the damage that the running peer has found, and so is cheap enough to repeat.
+)
+
 // Diagnose checks a data directory and its peer. The network and the clock can be checked only while the peer runs.
-func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diagnosis, err error) {
+func Diagnose(ctx context.Context, directory *datadir.Directory, copyCheck CopyCheck) (diagnosis Diagnosis, err error) {
 	report, reportErr := control.GetReport(ctx, directory.Path, control.Request{CheckReachability: true})
 	switch {
 	case reportErr == nil && report.Pause != "":
@@ -100,7 +109,7 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 				"the uplink, --max-upload or the mean rate of --max-monthly-traffic is below %s, and the traffic of %d replicas can make this peer's documents unreadable", units.Rate(protocol.MinWitnessUplink), count).
 				withNextStep("wait a minute for faster peers to take the replicas. If that lasts, raise that limit, or tell the administrator"))
 		}
-		if traffic := report.Traffic; traffic != nil {
+		if traffic := report.Traffic; traffic.Limit > 0 {
 			diagnosis.Checks = append(diagnosis.Checks, newCheck("traffic", health.LevelOK,
 				"%s of %s used this month, and the rest lets this peer hold %s", traffic.Used, traffic.Limit, traffic.LoadLimit))
 		}
@@ -114,7 +123,7 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 		diagnosis.Checks = []Check{checkUnresponsivePeer(directory, obstacle, reportErr)}
 	}
 	diagnosis.Checks = append(diagnosis.Checks,
-		checkSettings(directory), checkDisk(directory, report, diagnosis.Progress.DamagedLabelCount), checkCopies(directory, report),
+		checkSettings(directory), checkDisk(directory, report, diagnosis.Progress.DamagedLabelCount), checkCopies(directory, report, copyCheck),
 		checkCertificate(directory.Identity.GetExpiry(), time.Now()))
 	return diagnosis, err
 }
@@ -122,7 +131,7 @@ func Diagnose(ctx context.Context, directory *datadir.Directory) (diagnosis Diag
 func checkPausedPeer(pause string, copyCount int) Check {
 	if copyCount > 0 {
 		return newCheck("peer", health.LevelWarning, "%s, and its %d documents stay on this disk meanwhile", pause, copyCount).
-			withNextStep("to hand them off, restart the peer without that limit for a few minutes")
+			withNextStep("to hand them off, resume the peer, or restart it without that limit, for a few minutes")
 	}
 	return newCheck("peer", health.LevelOK, "%s", pause)
 }
@@ -295,7 +304,7 @@ func checkSpace(directory *datadir.Directory, report *control.Report) Check {
 	} else if config, err := directory.ReadConfig(); err == nil && config.MaxStorage > 0 {
 		available = min(available, int64(config.MaxStorage))
 	}
-	isLimitedByTraffic := report != nil && report.Traffic != nil && int64(report.Traffic.LoadLimit) < report.Status.Holder.ByteCount+minAvailableBytes
+	isLimitedByTraffic := report != nil && report.Traffic.Limit > 0 && int64(report.Traffic.LoadLimit) < report.Status.Holder.ByteCount+minAvailableBytes
 	if available < minAvailableBytes && !isLimitedByTraffic {
 		return newCheck("disk", health.LevelWarning, "only %s of room for documents, with %s free on the disk", units.Size(available), units.Size(freeBytes)).
 			withNextStep("free space, or raise 'max_storage' in peer.toml")
@@ -304,8 +313,8 @@ func checkSpace(directory *datadir.Directory, report *control.Report) Check {
 }
 
 // checkCopies includes the copies that only the witnesses know of, if report is not nil.
-func checkCopies(directory *datadir.Directory, report *control.Report) Check {
-	scan, err := directory.ScanCopies(true)
+func checkCopies(directory *datadir.Directory, report *control.Report, copyCheck CopyCheck) Check {
+	scan, err := directory.ScanCopies(copyCheck == ReadEveryCopy)
 	if err != nil {
 		return newCheck("copies", health.LevelFailed, "%v", err).
 			withNextStep("check that the disk is mounted and the data directory is readable")
@@ -317,6 +326,9 @@ func checkCopies(directory *datadir.Directory, report *control.Report) Check {
 	if damagedCount > 0 {
 		return newCheck("copies", health.LevelFailed, "%d are missing or corrupt", damagedCount).
 			withNextStep("the disk may be failing, so tell the administrator")
+	}
+	if copyCheck == TrustScrubbing {
+		return newCheck("copies", health.LevelOK, "no damage is known")
 	}
 	return newCheck("copies", health.LevelOK, "%d read back intact", len(scan.Copies))
 }

@@ -24,6 +24,8 @@ const (
 	minMeasurementPeriod = 2 * time.Second
 	// stallTimeout is how long nothing may leave or be under way before that is an obstacle.
 	stallTimeout = 10 * time.Second
+	// unlabelledBytesTimeout is how long the witnesses get to name the documents that such bytes may belong to.
+	unlabelledBytesTimeout = 15 * time.Second
 )
 
 // Obstacle is a reason why an evacuation may not be advancing: one of the following, or the fault in the peer's record.
@@ -46,26 +48,31 @@ const (
 
 // Progress is what remains on a peer's disk.
 type Progress struct {
-	State              protocol.PeerState
-	IsRunning          bool
-	IsAlerted          bool
-	IsDraining         bool // By an order of the administrator.
-	IsRevoked          bool
-	IsStateUnconfirmed bool // The peer runs, and too few other peers have acknowledged State.
-	IsEmpty            bool // The disk has no copy and no custody log.
-	CopyCount          int  // Includes Damaged.
-	ByteCount          int64
-	ParityCount        int // The part of CopyCount that is parity.
-	ParityByteCount    int64
-	ReplicaCount       int // Zero if the peer is not running.
-	HasWitnessLog      bool
-	Damaged            []control.DamagedCopy
-	DamagedLabelCount  int
-	HasUnlabelledBytes bool // The disk has no copy, but bytes whose labels may have been misread.
-	WriteError         string
-	Obstacle           Obstacle
-	RemainingTime      time.Duration // Estimated for the copies.
-	IsRateAssumed      bool          // Whether RemainingTime rests on AssumedUploadRate.
+	State                     protocol.PeerState
+	IsRunning                 bool
+	IsAlerted                 bool
+	IsDraining                bool // By an order of the administrator.
+	IsRevoked                 bool
+	IsStateUnconfirmed        bool // The peer runs, and too few other peers have acknowledged State.
+	IsEmpty                   bool // The disk has no copy and no custody log.
+	CopyCount                 int  // Includes Damaged.
+	ByteCount                 int64
+	ParityCount               int // The part of CopyCount that is parity.
+	ParityByteCount           int64
+	ReplicaCount              int // Zero if the peer is not running.
+	HasWitnessLog             bool
+	Damaged                   []control.DamagedCopy
+	DamagedLabelCount         int
+	HasUnlabelledBytes        bool // The disk has no copy, but bytes whose labels may have been misread.
+	AreUnlabelledBytesOverdue bool // A running peer has had nothing else for unlabelledBytesTimeout.
+	WriteError                string
+	Obstacle                  Obstacle
+	RemainingTime             time.Duration // Estimated for the copies.
+	IsRateAssumed             bool          // Whether RemainingTime rests on AssumedUploadRate.
+	PeakByteCount             int64         // The highest ByteCount that the Monitor has seen.
+	Pause                     string        // As in control.Report, like the next two.
+	IsPausing                 bool
+	Traffic                   control.Traffic
 }
 
 // IsAwaitingProcess reports whether a process has the data directory, but does not run the peer or does not answer yet.
@@ -101,8 +108,9 @@ type Monitor struct {
 	peakTime      time.Time
 	peakByteCount int64
 	// lastCounts has the numbers of copies and of replicas since lastChangeTime.
-	lastCounts     [2]int
-	lastChangeTime time.Time
+	lastCounts      [2]int
+	lastChangeTime  time.Time
+	unlabelledSince time.Time // Zero unless the disk has unlabelled bytes and no copy.
 }
 
 // NewMonitor returns a Monitor without samples.
@@ -110,12 +118,26 @@ func NewMonitor(directory *datadir.Directory) *Monitor { return &Monitor{directo
 
 // GetProgress asks the peer, which first applies the recorded state. If it does not answer, the files are read instead.
 func (m *Monitor) GetProgress(ctx context.Context) (Progress, error) {
+	progress, err := m.readProgress(ctx)
+	if !progress.IsRunning || !progress.HasUnlabelledBytes || progress.CopyCount+progress.DamagedLabelCount > 0 {
+		m.unlabelledSince = time.Time{}
+	} else if m.unlabelledSince.IsZero() {
+		m.unlabelledSince = time.Now()
+	}
+	progress.AreUnlabelledBytesOverdue = !m.unlabelledSince.IsZero() && time.Since(m.unlabelledSince) > unlabelledBytesTimeout
+	progress.PeakByteCount = max(m.peakByteCount, progress.ByteCount)
+	return progress, err
+}
+
+func (m *Monitor) readProgress(ctx context.Context) (Progress, error) {
 	reportCtx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	report, err := control.GetReport(reportCtx, m.directory.Path, control.Request{})
 	switch {
 	case err == nil && report.Pause != "":
-		return scanDisk(m.directory, ObstaclePaused)
+		progress, err := scanDisk(m.directory, ObstaclePaused)
+		progress.Pause, progress.Traffic = report.Pause, report.Traffic
+		return progress, err
 	case err == nil:
 		progress := convertReport(report)
 		m.estimateTime(&progress, units.Rate(report.Status.Holder.UploadRate), time.Now())
@@ -134,7 +156,7 @@ func convertReport(report *control.Report) Progress {
 	status := report.Status
 	progress := Progress{
 		State: status.Record.State, IsRunning: true, IsAlerted: report.IsAlerted, IsStateUnconfirmed: report.IsStateUnconfirmed, IsEmpty: status.IsEmpty,
-		IsDraining: report.IsDraining, IsRevoked: report.IsRevoked,
+		IsDraining: report.IsDraining, IsRevoked: report.IsRevoked, IsPausing: report.IsPausing, Traffic: report.Traffic,
 		CopyCount: status.Holder.CopyCount, ByteCount: status.Holder.ByteCount, ParityCount: status.Holder.ParityCount, ParityByteCount: status.Holder.ParityByteCount,
 		ReplicaCount: status.Witness.ReplicaCount, HasWitnessLog: report.HasWitnessLog, Damaged: report.Damaged,
 		DamagedLabelCount: report.DamagedLabelCount, HasUnlabelledBytes: report.HasUnlabelledBytes, WriteError: report.WriteError,

@@ -42,6 +42,7 @@ type Config struct {
 	ActiveHours       units.DailyHours `toml:"active_hours,omitempty" comment:"The local hours in which the peer runs, such as '22:00-07:00', which danger lifts."`
 
 	DisablePortMapping bool `toml:"disable_port_mapping" comment:"If true, the peer never asks the router to forward a port with UPnP or NAT-PMP."`
+	DisablePage        bool `toml:"disable_page,omitempty" comment:"If true, the peer does not serve its page on loopback."`
 	// IsStableContact lets profiles and invitations reach the archive after all their contacts have left. It is off by default, because a
 	// former member can find such a peer by scanning addresses. Turn it on for a peer whose address is no secret. See journal/stable-contacts.md.
 	IsStableContact bool `toml:"stable_contact,omitempty" comment:"If true, the peer answers members that know its address, but not its ID."`

@@ -3,6 +3,8 @@
 //	peer.toml      the Config, which the volunteer may edit
 //	identity.toml  the Invitation: format version, credentials, archive parameters and contacts
 //	state          active, danger, leaving or left
+//	paused         exists while the volunteer has paused the peer
+//	page           the port and the token of the volunteer's page; absent until 'custody page' has run
 //	revision       the revision of the peer's directory record at its last start
 //	damage         the damage that the disk has caused; absent until there is any
 //	directory      the peers, routes and orders that were last known; see Retention

@@ -90,10 +90,10 @@ func (d *Directory) readJSON(name string, file any) error {
 	return json.Unmarshal(contents, file)
 }
 
-func (l *Locked) writeJSON(name string, file any) error {
+func (d *Directory) writeJSON(name string, file any) error {
 	contents, err := json.Marshal(file)
 	if err != nil {
 		return err
 	}
-	return fsutil.WriteFile(l.getFilePath(name), contents, fileMode)
+	return fsutil.WriteFile(d.getFilePath(name), contents, fileMode)
 }

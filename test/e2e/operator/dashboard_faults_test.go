@@ -22,59 +22,59 @@ func TestDashboardLabelsFiguresOfAFrozenArchiveAsOld(t *testing.T) {
 	t.Parallel()
 	cluster, page := startDashboard(t, testcluster.Options{PeerCount: 12, GroupCount: 16, Epoch: 4 * time.Second})
 	cluster.PutDocuments(testcluster.GenerateDocuments("papers", 60, 10_000))
-	page.waitForExpression(`document.querySelectorAll("#history li").length >= 4`)
-	page.waitForText("#verdict.healthy", "The archive is healthy")
-	page.saveScreenshot("dashboard")
+	page.WaitForExpression(`document.querySelectorAll("#history li").length >= 4`)
+	page.WaitForText("#verdict.healthy", "The archive is healthy")
+	page.SaveScreenshot("dashboard")
 
 	cluster.PausePeers(cluster.GetPeers()...)
-	page.waitForText("#age", "Old figures")
-	page.waitForText("#verdict.unknown", "that the peers are running")
-	page.waitForText("main.stale #peer-count", "12")
-	page.saveScreenshot("frozen")
+	page.WaitForText("#age", "Old figures")
+	page.WaitForText("#verdict.unknown", "that the peers are running")
+	page.WaitForText("main.stale #peer-count", "12")
+	page.SaveScreenshot("frozen")
 
 	for _, peer := range cluster.GetPeers() {
 		cluster.ResumePeer(peer)
 	}
-	page.waitForText("#age", "Surveyed")
-	page.waitForExpression(`document.getElementById("rate-line").getAttribute("d").lastIndexOf("M") > 0`)
+	page.WaitForText("#age", "Surveyed")
+	page.WaitForExpression(`document.getElementById("rate-line").getAttribute("d").lastIndexOf("M") > 0`)
 }
 
 func TestDashboardLabelsCountsAsPartialInAnOutage(t *testing.T) {
 	t.Parallel()
 	cluster, page := startDashboard(t, testcluster.Options{PeerCount: 12, WitnessCount: 5, PausesRotation: true})
 	cluster.PutDocuments(testcluster.GenerateDocuments("papers", 20, 100))
-	page.waitForText("#object-count", "20")
+	page.WaitForText("#object-count", "20")
 	for _, peer := range cluster.GetPeers()[2:] {
 		peer.Kill()
 	}
-	page.waitForText("#verdict.critical", "No majority answers in 4 groups")
-	page.waitForText("#next-step", "switched on")
+	page.WaitForText("#verdict.critical", "No majority answers in 4 groups")
+	page.WaitForText("#next-step", "switched on")
 	for _, selector := range []string{"#object-count", "#lost-count", "#stranded-count", "#overdue-count", "#handoff-rate"} {
-		page.waitForText(selector, "unknown")
+		page.WaitForText(selector, "unknown")
 	}
-	page.waitForText("#stranded", "Partial")
-	page.waitForText("#groups tbody", "of these:")
-	page.runActions(chromedp.Click(chromedp.CSS("#object-form button"))) // An empty name selects any document.
-	page.waitForText("#object-summary", "The groups that answered listed no document")
-	page.saveScreenshot("outage")
+	page.WaitForText("#stranded", "Partial")
+	page.WaitForText("#groups tbody", "of these:")
+	page.RunActions(chromedp.Click(chromedp.CSS("#object-form button"))) // An empty name selects any document.
+	page.WaitForText("#object-summary", "The groups that answered listed no document")
+	page.SaveScreenshot("outage")
 }
 
 func TestDashboardShowsNoProgressForAKilledPeer(t *testing.T) {
 	t.Parallel()
 	cluster, page := startDashboard(t, testcluster.Options{GroupCount: 8, PausesRotation: true})
 	cluster.PutDocuments(testcluster.GenerateDocuments("papers", 1, 100))
-	page.followDocument("papers/0")
+	followDocument(page, "papers/0")
 	holder := cluster.GetHolder("papers/0")
 	holder.Kill()
 	cluster.RunCommand("alert", "--peers", harness.WriteInputFile(t, "peers.txt", holder.ID.String()))
-	page.waitForExpression(`document.querySelector('#evacuations [data-label="Replicas"]')?.textContent === "0"`)
-	page.waitForText(`#evacuations [data-label="Progress"] .critical`, "no answer")
-	page.waitForText("#status", "Documents remain on 1 unreachable peer in danger")
+	page.WaitForExpression(`document.querySelector('#evacuations [data-label="Replicas"]')?.textContent === "0"`)
+	page.WaitForText(`#evacuations [data-label="Progress"] .critical`, "no answer")
+	page.WaitForText("#status", "Documents remain on 1 unreachable peer in danger")
 
 	cluster.RunCommand("revoke", holder.ID.String(), "--force").ExpectExitCode(0)
-	page.waitForText("#history .current.critical", "Lost: the holder is revoked")
-	page.waitForText("#status", "1 document lost")
-	page.saveScreenshot("lost")
+	page.WaitForText("#history .current.critical", "Lost: the holder is revoked")
+	page.WaitForText("#status", "1 document lost")
+	page.SaveScreenshot("lost")
 	if text := cluster.RunCommand("status").ExpectExitCode(0).Stdout; !strings.HasPrefix(text, "FAILED: 1 document lost") || !strings.Contains(text, "Next step: ") {
 		t.Errorf("status printed %q, expected it to begin with the lost document and a next step", text)
 	}
@@ -91,13 +91,13 @@ func TestDashboardMarksACorruptDocument(t *testing.T) {
 	t.Parallel()
 	cluster, page := startDashboard(t, testcluster.Options{PausesRotation: true})
 	cluster.PutDocuments(testcluster.GenerateDocuments("scans", 1, 100))
-	page.followDocument("scans/0")
+	followDocument(page, "scans/0")
 	harness.CorruptCurrentCopy(t, cluster, "scans/0", 50)
-	page.waitForText("#history .current.critical", "Lost: the copy is corrupt")
+	page.WaitForText("#history .current.critical", "Lost: the copy is corrupt")
 
 	// The witnesses record damage that a read or a handoff finds.
 	cluster.RunCommand("get", "scans/0", "-")
-	page.waitForText("#lost-count.critical", "1")
+	page.WaitForText("#lost-count.critical", "1")
 }
 
 func TestDashboardWithdrawsAnEmptyDiskBesideASilentPeer(t *testing.T) {
@@ -105,11 +105,11 @@ func TestDashboardWithdrawsAnEmptyDiskBesideASilentPeer(t *testing.T) {
 	cluster, page := startDashboard(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
 	endangered, silent := harness.ListNonWitnesses(cluster)[0], harness.ListNonWitnesses(cluster)[1]
 	harness.RunOnPeerDirectory(cluster, endangered, "danger", "--wait").ExpectExitCode(0)
-	page.waitForText("#evacuations .healthy", "disk empty")
+	page.WaitForText("#evacuations .healthy", "disk empty")
 
 	// Each survey now waits for the silent peer, and so can miss the whole return to service.
 	cluster.PausePeer(silent)
-	page.waitForExpression(`/ [34] s/.test(document.getElementById("age").textContent)`)
+	page.WaitForExpression(`/ [34] s/.test(document.getElementById("age").textContent)`)
 	harness.RunOnPeerDirectory(cluster, endangered, "danger", "--clear").ExpectExitCode(0)
 	revision := testassert.RequireValue(cluster.Admin.GetPeerStatus(t.Context(), endangered.ID, protocol.GetPeerStatus{})).Record.Revision
 	cluster.WaitUntil("other peers know of the return", func(ctx context.Context) error {
@@ -123,18 +123,18 @@ func TestDashboardWithdrawsAnEmptyDiskBesideASilentPeer(t *testing.T) {
 	})
 	endangered.Kill()
 	cluster.RunCommand("alert", "--peers", harness.WriteInputFile(t, "peers.txt", endangered.ID.String())).ExpectExitCode(4)
-	page.waitForText("#status", "n alert has put 1 peer in danger")
-	page.waitForText("#evacuations .unknown", "nothing recorded")
+	page.WaitForText("#status", "n alert has put 1 peer in danger")
+	page.WaitForText("#evacuations .unknown", "nothing recorded")
 }
 
 func TestDashboardExplainsAnOverlongNameAndARevokedProfile(t *testing.T) {
 	t.Parallel()
 	cluster, page := startDashboard(t, testcluster.Options{})
-	page.submitForm("#object-form", strings.Repeat("n", 100_000))
-	page.waitForText("#object-summary", "longer than any document")
+	page.SubmitForm("#object-form", strings.Repeat("n", 100_000))
+	page.WaitForText("#object-summary", "longer than any document")
 
 	deputy, first := harness.InviteProfile(t, cluster, "admin"), cluster.Admin.GetSession().GetSelf().ID
 	harness.WaitForCredential(cluster, deputy.Path, first, false)
 	cluster.RunCommand("revoke", first.String(), "--profile", deputy.Path, "--ca-key", cluster.GetAuthorityPath()).ExpectExitCode(0)
-	page.waitForText("#next-step", "neither revoked nor expired")
+	page.WaitForText("#next-step", "neither revoked nor expired")
 }

@@ -26,6 +26,7 @@ import (
 	"custody/internal/frontend/webserver"
 	"custody/internal/operator/admin"
 	"custody/internal/protocol"
+	"custody/test/e2e/browser"
 	"custody/test/e2e/harness"
 	"custody/test/testassert"
 	"custody/test/testcluster"
@@ -34,47 +35,47 @@ import (
 func TestDashboardFollowsALiveArchive(t *testing.T) {
 	t.Parallel()
 	cluster, page := startDashboard(t, testcluster.Options{})
-	page.waitForExpression(`location.hash === "" && (fetch("api/peers").then((response) => window.anonymousStatus = response.status), window.anonymousStatus === 401)`)
-	page.waitForText("#peer-count", "8")
-	page.waitForText("#object-summary", "custody put")
+	page.WaitForExpression(`location.hash === "" && (fetch("api/peers").then((response) => window.anonymousStatus = response.status), window.anonymousStatus === 401)`)
+	page.WaitForText("#peer-count", "8")
+	page.WaitForText("#object-summary", "custody put")
 
 	const markupName = `demo/<img src="icon.svg"> & <b>bold</b>`
 	cluster.PutDocuments(testcluster.Documents{markupName: []byte("hello")})
-	page.waitForText("#object-summary", markupName)
-	page.waitForExpression(`document.querySelector("main img, main b") === null`)
-	page.waitForExpression(`new Set([...document.querySelectorAll("#history code")].map((holder) => holder.textContent)).size >= 2`)
-	page.waitForExpression(`parseFloat(document.getElementById("handoff-rate").textContent) > 0`)
+	page.WaitForText("#object-summary", markupName)
+	page.WaitForExpression(`document.querySelector("main img, main b") === null`)
+	page.WaitForExpression(`new Set([...document.querySelectorAll("#history code")].map((holder) => holder.textContent)).size >= 2`)
+	page.WaitForExpression(`parseFloat(document.getElementById("handoff-rate").textContent) > 0`)
 
 	cluster.PutDocuments(testcluster.Documents{"demo/second": []byte("hello")})
 	cluster.WaitForSingleCopies(2)
 	holder := cluster.GetHolder("demo/second")
-	page.submitForm("#object-form", "demo/second")
-	page.waitForText("#object-summary", "demo/second")
-	page.waitForText("#history .current", holder.ID.String())
-	page.waitForText("#settings", "rotation paused")
+	page.SubmitForm("#object-form", "demo/second")
+	page.WaitForText("#object-summary", "demo/second")
+	page.WaitForText("#history .current", holder.ID.String())
+	page.WaitForText("#settings", "rotation paused")
 
 	holder.Kill()
-	page.waitForText("#stranded tbody", holder.ID.String())
-	page.waitForText("#status", "stranded")
-	page.waitForText("#next-step", "custody ls --stranded")
-	page.waitForText("#history .current.warning", "Stranded")
-	page.waitForText("#peers tbody tr", holder.ID.String())
+	page.WaitForText("#stranded tbody", holder.ID.String())
+	page.WaitForText("#status", "stranded")
+	page.WaitForText("#next-step", "custody ls --stranded")
+	page.WaitForText("#history .current.warning", "Stranded")
+	page.WaitForText("#peers tbody tr", holder.ID.String())
 
 	cluster.StartPeer(holder)
 	cluster.RunCommand("danger", "--data-dir", holder.DataDirectory).ExpectExitCode(0)
-	page.waitForText("#evacuations tbody", holder.ID.String())
-	page.waitForText("#evacuations tbody", "disk empty")
-	page.waitForText("#stranded", "None is known")
+	page.WaitForText("#evacuations tbody", holder.ID.String())
+	page.WaitForText("#evacuations tbody", "disk empty")
+	page.WaitForText("#stranded", "None is known")
 
 	holder.Kill()
-	page.waitForText("#evacuations tbody", "reported empty")
-	page.waitForExpression(`!document.querySelector("#evacuations progress") && !document.body.innerText.includes("evacuating")`)
+	page.WaitForText("#evacuations tbody", "reported empty")
+	page.WaitForExpression(`!document.querySelector("#evacuations progress") && !document.body.innerText.includes("evacuating")`)
 }
 
 func TestDevPrintsAWorkingDashboardURL(t *testing.T) {
 	t.Parallel()
 	chromiumPath := harness.FindTool(t, "chromium")
-	testcluster.ReservePeers(t, browserWeight)
+	testcluster.ReservePeers(t, browser.Weight)
 	command := testcluster.NewCommand(t, "dev", "--dir", filepath.Join(t.TempDir(), "archive"),
 		"--peers", "5", "--witnesses", "3", "--groups", "4", "--base-port", strconv.Itoa(harness.ReservePortBlock(t)+2))
 	command.Stdout = nil
@@ -91,7 +92,7 @@ func TestDevPrintsAWorkingDashboardURL(t *testing.T) {
 			pageURL = strings.TrimSpace(rest)
 		}
 	}
-	openPage(t, chromiumPath, pageURL).waitForText("#status", "The archive is healthy")
+	browser.OpenPage(t, chromiumPath, pageURL).WaitForText("#status", "The archive is healthy")
 }
 
 // largeArchive is a fixed survey of 12,000 peers. A sixth are evacuating, and the last 3 are unreachable witnesses of group 77.
@@ -154,10 +155,10 @@ func (largeArchive) SurveyArchive(context.Context) (*admin.Survey, error) {
 }
 
 // openLargeArchive opens the page without a token. While link is locked, requests get neither a reply nor an error.
-func openLargeArchive(t *testing.T) (page *browserPage, link *sync.RWMutex) {
+func openLargeArchive(t *testing.T) (page *browser.Page, link *sync.RWMutex) {
 	t.Helper()
 	chromiumPath := harness.FindTool(t, "chromium")
-	testcluster.ReservePeers(t, browserWeight)
+	testcluster.ReservePeers(t, browser.Weight)
 	listener, err := webserver.Listen(webserver.Config{Address: "127.0.0.1:0"})
 	testassert.RequireNoError(t, err)
 	config := dashboard.Config{Surveyor: largeArchive{}, Catalog: largeArchive{}, Token: dashboardToken, Logger: slog.New(slog.DiscardHandler)}
@@ -174,123 +175,120 @@ func openLargeArchive(t *testing.T) (page *browserPage, link *sync.RWMutex) {
 		forwarder.ServeHTTP(response, request)
 	}))
 	t.Cleanup(proxy.Close)
-	page = openPage(t, chromiumPath, proxy.URL)
-	page.waitForText("#status", "access token")
+	page = browser.OpenPage(t, chromiumPath, proxy.URL)
+	page.WaitForText("#status", "access token")
 	return page, link
 }
 
 func TestDashboardPagesALargeArchiveBehindAToken(t *testing.T) {
 	t.Parallel()
 	page, _ := openLargeArchive(t)
-	page.submitForm("#token-form", "пароль")
-	page.waitForText("#token-error", "keyboard layout")
-	page.submitForm("#token-form", "wrong")
-	page.waitForText("#token-error", "incorrect")
-	page.submitForm("#token-form", dashboardToken)
+	page.SubmitForm("#token-form", "пароль")
+	page.WaitForText("#token-error", "keyboard layout")
+	page.SubmitForm("#token-form", "wrong")
+	page.WaitForText("#token-error", "incorrect")
+	page.SubmitForm("#token-form", dashboardToken)
 
-	page.waitForText("#object-count", "≥40,000,000")
-	page.waitForText("#status", "No majority answers in 1 group")
-	page.waitForText("#healthy-count", "1,023")
-	page.waitForText("#groups tbody", "77")
-	page.waitForText("#groups tbody", "Needs 1 of these:"+protocol.PeerID(11_998).String())
-	page.waitForText("#evacuations .pager", "1 of 334")
-	page.waitForText("#peers tbody tr", "<i>11997")
-	page.saveScreenshot("large")
-	page.runActions(chromedp.Click(chromedp.CSS(`#peers button[aria-label="Next page"]`)))
-	page.waitForText("#peers .pager", "2 of 2,000")
-	page.waitForText("#peers tbody tr", "<i>3")
-	page.runActions(chromedp.SendKeys(chromedp.CSS("#peers input"), "Town-777 danger"))
-	page.waitForExpression(`document.querySelectorAll("#peers tbody tr").length === 2`)
-	page.waitForText("#peers tbody tr", "<i>7770town-777")
-	page.waitForExpression(`document.querySelectorAll("*").length < 500`)
+	page.WaitForText("#object-count", "≥40,000,000")
+	page.WaitForText("#status", "No majority answers in 1 group")
+	page.WaitForText("#healthy-count", "1,023")
+	page.WaitForText("#groups tbody", "77")
+	page.WaitForText("#groups tbody", "Needs 1 of these:"+protocol.PeerID(11_998).String())
+	page.WaitForText("#evacuations .pager", "1 of 334")
+	page.WaitForText("#peers tbody tr", "<i>11997")
+	page.SaveScreenshot("large")
+	page.RunActions(chromedp.Click(chromedp.CSS(`#peers button[aria-label="Next page"]`)))
+	page.WaitForText("#peers .pager", "2 of 2,000")
+	page.WaitForText("#peers tbody tr", "<i>3")
+	page.RunActions(chromedp.SendKeys(chromedp.CSS("#peers input"), "Town-777 danger"))
+	page.WaitForExpression(`document.querySelectorAll("#peers tbody tr").length === 2`)
+	page.WaitForText("#peers tbody tr", "<i>7770town-777")
+	page.WaitForExpression(`document.querySelectorAll("*").length < 500`)
 
-	page.followDocument("demo/two  spaces/تقرير")
-	page.waitForExpression(`document.body.innerText.includes("two  spaces")`)
-	page.waitForExpression(`document.querySelector("#object-summary bdi").getBoundingClientRect().right <=
+	followDocument(page, "demo/two  spaces/تقرير")
+	page.WaitForExpression(`document.body.innerText.includes("two  spaces")`)
+	page.WaitForExpression(`document.querySelector("#object-summary bdi").getBoundingClientRect().right <=
 		document.querySelector("#object-summary span").getBoundingClientRect().left + 1`)
 
 	for _, width := range []int64{1281, 1024, 320} {
-		page.runActions(chromedp.EmulateViewport(width, 640))
-		page.waitForExpression(fmt.Sprintf(`innerWidth === %d && [...document.querySelectorAll("html, .panel, .totals div")].every((box) => box.scrollWidth <= box.clientWidth)`, width))
-		page.saveScreenshot(fmt.Sprint("width-", width))
+		page.RunActions(chromedp.EmulateViewport(width, 640))
+		page.WaitForExpression(fmt.Sprintf(`innerWidth === %d && [...document.querySelectorAll("html, .panel, .totals div")].every((box) => box.scrollWidth <= box.clientWidth)`, width))
+		page.SaveScreenshot(fmt.Sprint("width-", width))
 	}
 
-	page.submitForm("#object-form", blockedName)
-	page.waitForExpression(`document.getElementById("object-summary").textContent.includes("Looking up") && !document.querySelector("#history li")`)
+	page.SubmitForm("#object-form", blockedName)
+	page.WaitForExpression(`document.getElementById("object-summary").textContent.includes("Looking up") && !document.querySelector("#history li")`)
 }
 
 func TestDashboardLabelsFiguresAsOldBehindASilentLink(t *testing.T) {
 	t.Parallel()
 	page, link := openLargeArchive(t)
-	page.submitForm("#token-form", dashboardToken)
-	page.waitForText("#age", "Surveyed")
+	page.SubmitForm("#token-form", dashboardToken)
+	page.WaitForText("#age", "Surveyed")
 
 	link.Lock()
 	restoreLink := sync.OnceFunc(link.Unlock)
 	defer restoreLink()
-	page.waitForText("#verdict.unknown", "the dashboard server has not answered")
-	page.waitForText("#age", "Old figures")
-	page.waitForText("main.stale #object-count", "40,000,000")
+	page.WaitForText("#verdict.unknown", "the dashboard server has not answered")
+	page.WaitForText("#age", "Old figures")
+	page.WaitForText("main.stale #object-count", "40,000,000")
 
 	restoreLink()
-	page.waitForText("#age", "Surveyed")
+	page.WaitForText("#age", "Surveyed")
 }
 
 func TestDashboardSharesItsTokenWithATabAndClearsThePageWithoutIt(t *testing.T) {
 	t.Parallel()
 	page, _ := openLargeArchive(t)
-	page.submitForm("#token-form", dashboardToken)
-	page.waitForText("#object-count", "40,000,000")
-	ctx, closeTab := chromedp.NewContext(page.ctx)
-	defer closeTab()
-	second := &browserPage{t: t, ctx: ctx}
-	second.runActions(chromedp.Navigate(testassert.RequireValue(chromedp.Run(page.ctx, chromedp.Evaluate[string]("location.href")))))
-	second.waitForText("#object-count", "40,000,000")
+	page.SubmitForm("#token-form", dashboardToken)
+	page.WaitForText("#object-count", "40,000,000")
+	second := page.OpenTab(browser.Evaluate[string](page, "location.href"))
+	second.WaitForText("#object-count", "40,000,000")
 
-	page.runActions(chromedp.Navigate("about:blank"))
-	testassert.RequireValue(chromedp.Run(ctx, chromedp.Evaluate[string](`sessionStorage.token = "outdated"`)))
-	second.waitForExpression(`document.body.textContent.includes("needs its access token") && !/40,000,000|town-/.test(document.body.textContent)`)
-	second.waitForText("#token-error", "incorrect")
+	page.RunActions(chromedp.Navigate("about:blank"))
+	browser.Evaluate[string](second, `sessionStorage.token = "outdated"`)
+	second.WaitForExpression(`document.body.textContent.includes("needs its access token") && !/40,000,000|town-/.test(document.body.textContent)`)
+	second.WaitForText("#token-error", "incorrect")
 }
 
 func TestDashboardExplainsLookupsAndAPeerThatEmptiedUnobserved(t *testing.T) {
 	t.Parallel()
 	chromiumPath := harness.FindTool(t, "chromium")
-	cluster := testcluster.Start(t, testcluster.Options{Weight: browserWeight})
+	cluster := testcluster.Start(t, testcluster.Options{Weight: browser.Weight})
 	peer := cluster.GetPeers()[0]
 	cluster.RunCommand("danger", "--wait", "--data-dir", peer.DataDirectory).ExpectExitCode(0)
 	cluster.StopPeer(peer)
 	pageURL, _ := harness.StartHTTPServer(t, "dashboard", "--profile", cluster.GetAdminProfilePath())
-	page := openPage(t, chromiumPath, pageURL)
-	page.waitForText("#status", "1 volunteer reported danger")
-	page.waitForText("#evacuations tbody", "nothing recorded")
-	page.submitForm("#object-form", "letters/unknown")
-	page.waitForText("#object-summary", "No document has this name")
-	page.submitForm("#object-form", "letters")
-	page.waitForText("#object-summary", "Not a valid name")
-	page.saveScreenshot("danger")
+	page := browser.OpenPage(t, chromiumPath, pageURL)
+	page.WaitForText("#status", "1 volunteer reported danger")
+	page.WaitForText("#evacuations tbody", "nothing recorded")
+	page.SubmitForm("#object-form", "letters/unknown")
+	page.WaitForText("#object-summary", "No document has this name")
+	page.SubmitForm("#object-form", "letters")
+	page.WaitForText("#object-summary", "Not a valid name")
+	page.SaveScreenshot("danger")
 }
 
 func TestDashboardAcceptsItsURLAsTheToken(t *testing.T) {
 	t.Parallel()
 	page, _ := openLargeArchive(t)
-	page.submitForm("#token-form", "http://127.0.0.1:7098/#token="+url.QueryEscape(dashboardToken))
-	page.waitForText("#object-count", "40,000,000")
+	page.SubmitForm("#token-form", "http://127.0.0.1:7098/#token="+url.QueryEscape(dashboardToken))
+	page.WaitForText("#object-count", "40,000,000")
 }
 
 func TestDashboardKeepsTheFocusOnTheLastPage(t *testing.T) {
 	t.Parallel()
 	page, _ := openLargeArchive(t)
-	page.submitForm("#token-form", dashboardToken)
-	page.waitForText("#peers .pager", "1 of 2,000")
-	page.runActions(chromedp.SendKeys(chromedp.CSS("#peers input"), "town-777"))
-	page.waitForText("#peers .pager", "1 of 2‹")
+	page.SubmitForm("#token-form", dashboardToken)
+	page.WaitForText("#peers .pager", "1 of 2,000")
+	page.RunActions(chromedp.SendKeys(chromedp.CSS("#peers input"), "town-777"))
+	page.WaitForText("#peers .pager", "1 of 2‹")
 	const nextButton = `#peers button[aria-label="Next page"]`
-	page.runActions(chromedp.SendKeys(chromedp.CSS(nextButton), "\r"))
-	page.waitForText("#peers .pager", "2 of 2‹")
+	page.RunActions(chromedp.SendKeys(chromedp.CSS(nextButton), "\r"))
+	page.WaitForText("#peers .pager", "2 of 2‹")
 	// Chromium removes the focus from a disabled button only when it next renders the page.
-	page.waitForExpression(`(requestAnimationFrame(() => requestAnimationFrame(() => window.hasRendered = true)), window.hasRendered)`)
-	page.waitForExpression(fmt.Sprintf("document.activeElement === document.querySelector(%q)", nextButton))
+	page.WaitForExpression(`(requestAnimationFrame(() => requestAnimationFrame(() => window.hasRendered = true)), window.hasRendered)`)
+	page.WaitForExpression(fmt.Sprintf("document.activeElement === document.querySelector(%q)", nextButton))
 }
 
 func TestDashboardOmitsBucketMarkersFromTheHandoffRate(t *testing.T) {
@@ -301,5 +299,5 @@ func TestDashboardOmitsBucketMarkersFromTheHandoffRate(t *testing.T) {
 		testassert.RequireNoError(t, cluster.Client.CreateBucket(t.Context(), fmt.Sprint("bucket-", index)))
 	}
 	cluster.WaitForSurvey("each marker has moved three times", func(survey *admin.Survey) bool { return survey.Status.HandoffCount >= 3*bucketCount })
-	page.waitForExpression(`parseFloat(document.getElementById("handoff-rate").textContent) === 0`)
+	page.WaitForExpression(`parseFloat(document.getElementById("handoff-rate").textContent) === 0`)
 }

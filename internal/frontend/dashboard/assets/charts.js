@@ -1,4 +1,4 @@
-import { getElement } from "./dom.js";
+import { getElement } from "./shared/dom.js";
 
 const chartSize = 100; // Width and height of each SVG viewBox.
 const groupColorVariables = { h: "--healthy", d: "--warning", u: "--critical" };

@@ -1,6 +1,7 @@
-import { fetchJSON, RequestError } from "./api.js";
-import { createElement, getElement, updateChildren } from "./dom.js";
-import { formatCount, formatDuration, formatSentence, formatSize } from "./format.js";
+import { fetchJSON } from "./api.js";
+import { RequestError } from "./shared/request.js";
+import { createElement, getElement, updateChildren } from "./shared/dom.js";
+import { formatCount, formatDuration, formatSentence, formatSize } from "./shared/format.js";
 
 const damageDescriptions = {
   holder_unreachable: ["warning", "Stranded: the holder has not confirmed its copy"],

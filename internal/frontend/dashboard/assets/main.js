@@ -1,13 +1,11 @@
-import { RequestError } from "./api.js";
-import { getElement } from "./dom.js";
+import { getElement } from "./shared/dom.js";
 import { refreshHistory } from "./history.js";
 import { refreshOverview } from "./overview.js";
+import { repeatWhileVisible, RequestError, unauthorizedStatus } from "./shared/request.js";
 import { refreshTables } from "./tables.js";
 import { getToken, rejectToken } from "./token.js";
 import { createUnknownVerdict, hasFigures, showFailure, showSurvey, silentServerVerdict } from "./verdict.js";
 
-const refreshIntervalMilliseconds = 1000;
-const unauthorizedStatus = 401;
 const forbiddenStatus = 403;
 
 function describeFailure(error) {
@@ -34,14 +32,6 @@ async function refreshArchive() {
     showFailure(describeFailure(error));
   }
   getElement("token-form").hidden = !isUnauthorized;
-}
-
-// repeatWhileVisible sends no request from a hidden tab, which lets the server stop polling the archive.
-async function repeatWhileVisible(refresh) {
-  for (;;) {
-    if (!document.hidden) await refresh();
-    await new Promise((resolve) => setTimeout(resolve, refreshIntervalMilliseconds));
-  }
 }
 
 repeatWhileVisible(refreshArchive);

@@ -1,7 +1,7 @@
 import { fetchJSON } from "./api.js";
 import { drawGroupGrid, drawSeries, drawThreshold } from "./charts.js";
-import { getElement, setText } from "./dom.js";
-import { formatCount, formatDuration, formatLowerBound, formatRate, formatSize } from "./format.js";
+import { getElement, setText } from "./shared/dom.js";
+import { formatCount, formatDuration, formatLowerBound, formatRate, formatSize } from "./shared/format.js";
 
 function showTotals({ status, epoch_seconds: epochSeconds }) {
   const showCount = (id, count, tone = "") => {

@@ -1,6 +1,6 @@
 import { fetchJSON } from "./api.js";
-import { createElement, getElement, updateChildren } from "./dom.js";
-import { formatCount, formatDuration, formatLowerBound, formatSize, formatTime } from "./format.js";
+import { createElement, getElement, updateChildren } from "./shared/dom.js";
+import { formatCount, formatDuration, formatLowerBound, formatSize, formatTime } from "./shared/format.js";
 
 const createID = (id) => createElement("code", {}, id);
 const createBadge = (text, tone) => createElement("span", { className: `badge ${tone}` }, text);

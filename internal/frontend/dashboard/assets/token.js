@@ -1,4 +1,4 @@
-import { getElement, setText } from "./dom.js";
+import { getElement, setText } from "./shared/dom.js";
 
 export const getToken = () => sessionStorage.getItem("token");
 

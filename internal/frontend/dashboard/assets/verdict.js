@@ -1,8 +1,7 @@
-import { createElement, getElement, setText, updateChildren } from "./dom.js";
-import { formatDuration, formatSentence } from "./format.js";
+import { createElement, getElement, setText, updateChildren } from "./shared/dom.js";
+import { formatDuration, formatSentence, tones } from "./shared/format.js";
 
 const silenceTimeoutSeconds = 5;
-const tones = { ok: "healthy", unknown: "unknown", warning: "warning", failed: "critical" };
 
 // Times are from Date.now, because performance.now can stop while the machine is suspended.
 const getElapsedSeconds = (time) => (Date.now() - time) / 1000;

@@ -29,3 +29,6 @@ export function formatDuration(seconds) {
   const remainder = wholeSeconds % 60;
   return `${Math.floor(wholeSeconds / 60)} min${remainder ? ` ${remainder} s` : ""}`;
 }
+
+// tones has the CSS class for each level of a finding.
+export const tones = { ok: "healthy", unknown: "unknown", warning: "warning", failed: "critical" };

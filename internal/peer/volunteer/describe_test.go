@@ -1,21 +1,19 @@
-package cli
+package volunteer
 
 import (
 	"strings"
 	"testing"
-
-	"custody/internal/peer/volunteer"
 )
 
 func TestOutlookOfAStalledWitnessNamesItsOwnConnection(t *testing.T) {
 	const expected = "cannot reach enough of their witnesses"
-	if actual := new(evacuation).describeOutlook(volunteer.Progress{IsRunning: true, Obstacle: volunteer.ObstacleStalled}); !strings.Contains(actual, expected) {
+	if actual := new(Describer).DescribeOutlook(Progress{IsRunning: true, Obstacle: ObstacleStalled}); !strings.Contains(actual, expected) {
 		t.Errorf("the outlook is %q, expected it to contain %q", actual, expected)
 	}
 }
 
 func TestUndecidedOutlookNamesBothRemedies(t *testing.T) {
-	actual := new(evacuation).describeOutlook(volunteer.Progress{IsRunning: true, Obstacle: volunteer.ObstacleUndecided})
+	actual := new(Describer).DescribeOutlook(Progress{IsRunning: true, Obstacle: ObstacleUndecided})
 	for _, expected := range []string{"recover-group", "bring back or revoke the holder"} {
 		if !strings.Contains(actual, expected) {
 			t.Errorf("the outlook is %q, expected it to contain %q", actual, expected)
