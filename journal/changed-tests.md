@@ -370,3 +370,4 @@ A reader who wrote none of them judged the last three rows.
 | `TestFifteenOfFortyPeersAreDestroyedInThreeWaves` | A wave that the stripes cannot tolerate is drawn again, once. | It asserted more than is promised, in an estimated 1 of 200 runs. No such failure was seen. |
 | `TestEncoderThatReturnsNeitherCommitsNorWipes` | 20 peers instead of 13 | It loses two of 10 holders, and only one is promised. No such failure was seen. |
 | `TestMutationsAreCaught`, the oracle's `observeDeletes` | One executable has most mutations; the loop runs over operations instead of objects. | The same checks. The baseline of a mutation now runs in the mutated executable, with the mutation off. |
+| `TestPeersUnderAProcessorQuotaRecoverFromAPause` | Its limit on the rate included the machine's time for equal work. It bounds the unused quota and the counted work for each object instead; see [overload-loop.md](overload-loop.md#the-quota-test-on-an-idle-machine). | Stricter on counts. It misses processor time that grows without a count. |

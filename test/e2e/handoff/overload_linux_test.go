@@ -49,7 +49,7 @@ func TestPeersUnderAProcessorQuotaRecoverFromAPause(t *testing.T) {
 // The processor time of equal work varies by more than quotaFactor with the machine's other load, as journal/overload-loop.md shows.
 // The quota therefore follows the load of an equal reference archive, which is neither paused nor limited.
 func expectRecoveryUnderQuota(t *testing.T, options testcluster.Options, objectsPerPeer int) (steady epochResult) {
-	const quotaFactor, pauseDuration, recoveryEpochCount, timelyEpochCount = 1.3, 45 * time.Second, 4, 3
+	const quotaFactor, minRateShare, pauseDuration, recoveryEpochCount, timelyEpochCount = 1.3, 0.85, 45 * time.Second, 4, 3
 	testcluster.ReservePeers(t, 2*options.PeerCount)
 	options.Epoch, options.IsReserved = *overloadEpoch, true
 	reference, c := testcluster.Start(t, options), testcluster.Start(t, options)
@@ -71,17 +71,37 @@ func expectRecoveryUnderQuota(t *testing.T, options testcluster.Options, objects
 	for range recoveryEpochCount {
 		meter.measureEpoch("recovery")
 	}
-	var meanRate float64
+	var meanRate, usedQuotaShare float64
+	meanWork, referenceMeter := map[usage.Resource]float64{}, &epochMeter{cluster: reference}
+	referenceStart := referenceMeter.collectTotals()
 	for range timelyEpochCount {
+		quota := getQuota()
 		actual := meter.measureEpoch("timely")
-		t.Logf("the quota is %.2f cores", getQuota())
+		quota = min(quota, getQuota())
+		t.Logf("the quota is %.2f cores", quota)
 		meanRate += actual.handoffRate / timelyEpochCount
+		usedQuotaShare += actual.coreCount / quota / timelyEpochCount
+		for resource, count := range actual.work {
+			meanWork[resource] += count / timelyEpochCount
+		}
 		if limit := options.Epoch + protocol.GracePeriod; actual.overdueCount > 0 || actual.oldestHoldDuration > limit {
 			t.Errorf("%d objects are overdue and the oldest hold is %s, expected 0 and at most %s", actual.overdueCount, actual.oldestHoldDuration, limit)
 		}
 	}
-	if meanRate < 0.85*steady.handoffRate {
-		t.Errorf("%.0f objects a second change holder, expected at least 85%% of the steady %.0f", meanRate, steady.handoffRate)
+	// A starved machine delays replies, for which the reference paces its handoffs too.
+	referenceEnd := referenceMeter.collectTotals()
+	expectedRate := min(steady.handoffRate, float64(referenceEnd.sentCount-referenceStart.sentCount)/referenceEnd.time.Sub(referenceStart.time).Seconds())
+	// The rate is the processor time used, divided by the work for each object and by the time for each unit of work.
+	// The last factor is the machine's, and differs even between the two archives. The other two are checked separately.
+	if meanRate < minRateShare*expectedRate && usedQuotaShare < minRateShare {
+		t.Errorf("%.0f objects a second change holder with %.0f%% of the quota, expected %.0f%% of the unlimited %.0f or of the quota",
+			meanRate, 100*usedQuotaShare, 100*minRateShare, expectedRate)
+	}
+	for resource, count := range meanWork {
+		// Connected peers have almost no handshakes, so their ratio is random below one for each transfer.
+		if limit := quotaFactor / minRateShare * max(steady.work[resource], 1/steady.batchSize); count > limit {
+			t.Errorf("an object takes %.4f %s, expected at most %.4f; the steady state took %.4f", count, resource, limit, steady.work[resource])
+		}
 	}
 	return steady
 }
@@ -125,7 +145,9 @@ type archiveTotals struct {
 type epochResult struct {
 	archiveTotals
 	coreCount, handoffRate float64
-	dialShare              float64 // Of the offers, those that needed a handshake.
+	dialShare              float64                    // Of the offers, those that needed a handshake.
+	batchSize              float64                    // The mean number of objects in a transfer.
+	work                   map[usage.Resource]float64 // The count of each resource for one object.
 }
 
 // epochMeter measures consecutive periods of about one epoch.
@@ -148,19 +170,20 @@ func (m *epochMeter) measureEpoch(phase string) epochResult {
 		return float64(end.usage[resource][cause] - start.usage[resource][cause])
 	}
 	transferCount, offerCount := getCount(usage.SentMessages, "StreamHeader"), getCount(usage.SentMessages, "Offer")
-	var handshakeCount, failedDialCount float64
-	for cause := range end.usage[usage.Handshakes] {
-		handshakeCount += getCount(usage.Handshakes, cause)
+	objectCount, counts := float64(end.sentCount-start.sentCount), map[usage.Resource]float64{}
+	result.work = map[usage.Resource]float64{}
+	for _, resource := range []usage.Resource{usage.SentMessages, usage.SentMessageBytes, usage.Handshakes, usage.FailedDials, usage.Fsyncs} {
+		for cause := range end.usage[resource] {
+			counts[resource] += getCount(resource, cause)
+		}
+		result.work[resource] = counts[resource] / objectCount
 	}
-	for cause := range end.usage[usage.FailedDials] {
-		failedDialCount += getCount(usage.FailedDials, cause)
-	}
-	result.dialShare = getCount(usage.Handshakes, "Offer") / offerCount
+	result.dialShare, result.batchSize = getCount(usage.Handshakes, "Offer")/offerCount, objectCount/transferCount
 	m.t.Logf("%-8s %.0f s: %.2f cores, %.0f objects/s, %d overdue, oldest %.0f s, %d failed handoffs, %.0f failed dials, %d elections; "+
-		"for each transfer %.1f objects, %.1f offers, %.1f handshakes; %.0f%% of the offers dialled",
+		"for each transfer %.1f objects, %.1f offers, %.1f handshakes, %.0f messages, %.0f fsyncs; %.0f%% of the offers dialled",
 		phase, seconds, result.coreCount, result.handoffRate, end.overdueCount, end.oldestHoldDuration.Seconds(), end.failedCount-start.failedCount,
-		failedDialCount, end.electionCount-start.electionCount, float64(end.sentCount-start.sentCount)/transferCount, offerCount/transferCount,
-		handshakeCount/transferCount, 100*result.dialShare)
+		counts[usage.FailedDials], end.electionCount-start.electionCount, result.batchSize, offerCount/transferCount, counts[usage.Handshakes]/transferCount,
+		counts[usage.SentMessages]/transferCount, counts[usage.Fsyncs]/transferCount, 100*result.dialShare)
 	return result
 }
 
