@@ -178,12 +178,14 @@ func (k *CopyChecker) findRetiredPeers(group GroupID, peers []PeerID) ([]PeerID,
 	call := fanout.Call{Target: fmt.Sprint("the leader of group ", group), ReplyTimeout: timeout, StallTimeout: timeout}
 	retired, err := session.RunPacedCall(k.ctx, connection, call, func(ctx context.Context) ([]PeerID, error) {
 		for {
-			reply, err := callResponsivePeer[*protocol.RetiredPeers](ctx, k.client, connection.GetLeader(group), ObjectID{}, &protocol.FindRetiredPeers{Peers: peers})
-			if err == nil {
-				return reply.Peers, nil
-			}
-			if concurrency.SleepFor(ctx, checkRetryDelay) != nil {
-				return nil, err
+			if leader := connection.GetLeader(group); leader != 0 { // It is unknown if the group has answered a gatherer.
+				reply, err := callResponsivePeer[*protocol.RetiredPeers](ctx, k.client, leader, ObjectID{}, &protocol.FindRetiredPeers{Peers: peers})
+				if err == nil {
+					return reply.Peers, nil
+				}
+				if concurrency.SleepFor(ctx, checkRetryDelay) != nil {
+					return nil, err
+				}
 			}
 			if _, err := session.CallGroup[*protocol.RecordPage](ctx, connection, group, protocol.NewMajorityProbe()); err != nil {
 				return nil, err

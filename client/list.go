@@ -23,6 +23,10 @@ type ListOptions struct {
 	RecordsOnly bool
 	// ContinueOnError makes the listing yield the documents of every available group before its error.
 	ContinueOnError bool
+	// Subdirectories, unless empty, makes List select the documents below these directories, which ListLevel has yielded for Prefix.
+	Subdirectories []string
+	// CountsDocuments makes ListLevel set Entry.DocumentCount. It then yields the directories last.
+	CountsDocuments bool
 }
 
 // List yields documents at every depth, in no particular order and in bounded memory. A document that exists
@@ -57,21 +61,30 @@ type Entry struct {
 	// Record describes a document. Of a directory only Name is set, and it ends in a slash.
 	Record
 	IsDirectory bool
+	// DocumentCount estimates the documents at every depth below a directory. It needs ListOptions.CountsDocuments.
+	DocumentCount int
 }
 
-// ListDirectory is a listing with the delimiter "/", as in S3. It yields the documents that start with prefix
-// and have no further slash, and once each the directories that contain the others. prefix must include
-// the bucket and its slash. Order and errors are those of List. Memory grows with the number of directories.
-func (c *Client) ListDirectory(ctx context.Context, prefix string) iter.Seq2[Entry, error] {
+// ListLevel is a listing with the delimiter "/", as in S3. It yields the documents that start with options.Prefix and have no
+// further slash, and once each the directories that contain the others. For a prefix without a slash, those are the buckets.
+// Order and errors are those of List. Memory grows with the number of directories.
+func (c *Client) ListLevel(ctx context.Context, options ListOptions) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		if !strings.Contains(prefix, sealing.Separator) {
-			yield(Entry{}, wrapError("list", prefix, protocol.NewError(CodeInvalid, "the prefix has no slash, expected bucket/")))
-			return
-		}
-		for entry, err := range c.newScan(ListOptions{Prefix: prefix}, true).iterateEntries(ctx, c.session.GetArchive().ListGroupIDs()) {
-			if !yield(entry, wrapError("list", prefix, err)) {
+		scan := c.newScan(options, true)
+		scan.listsMarkersAsDirectories = true
+		for entry, err := range scan.iterateEntries(ctx, c.session.GetArchive().ListGroupIDs()) {
+			if !yield(entry, wrapError("list", options.Prefix, err)) {
 				return
 			}
 		}
 	}
+}
+
+// ListDirectory is ListLevel with the default options, for a prefix that includes the bucket and its slash.
+func (c *Client) ListDirectory(ctx context.Context, prefix string) iter.Seq2[Entry, error] {
+	if !strings.Contains(prefix, sealing.Separator) {
+		err := wrapError("list", prefix, protocol.NewError(CodeInvalid, "the prefix has no slash, expected bucket/"))
+		return func(yield func(Entry, error) bool) { yield(Entry{}, err) }
+	}
+	return c.ListLevel(ctx, ListOptions{Prefix: prefix})
 }

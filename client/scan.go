@@ -34,42 +34,89 @@ type scan struct {
 	client  *Client
 	options ListOptions
 	query   protocol.ListRecords
+	// isNarrowing marks the shallow first pass of a deep scan whose prefix ends within a segment. Witnesses match only
+	// whole segments, so a single pass would transfer every record below the parent. The second pass reads the matching directories.
+	isNarrowing               bool
+	subdirectories            map[string]bool // Nil unless only the names below these are selected.
+	listsMarkersAsDirectories bool
 
 	admission sync.Mutex
 	capacity  *semaphore.Weighted
 	// pageWeight is the weight of the latest page. Names are spread evenly, so it predicts the next page of any group.
 	pageWeight  atomic.Int64
 	pages       chan []Entry
-	directories sync.Map     // The sealed names, as strings, of the directories that were yielded.
+	directories directorySet
 	checker     *CopyChecker // Nil if no holder is asked.
 
-	mutex          sync.Mutex
-	failure        error // The first failure that is a finding about its group, and otherwise the first.
-	unreachedCount int   // The part of failureCount that is no finding about a group: this machine did not reach it, or the scan ended.
-	failureCount   int
+	mutex    sync.Mutex
+	failure  error // The first failure that is a finding about its group, and otherwise the first.
+	failures map[GroupID]error
 }
 
 func (c *Client) newScan(options ListOptions, isShallow bool) *scan {
 	s := &scan{
 		client: c, options: options, query: protocol.ListRecords{Shallow: isShallow, Holder: options.Holder},
-		capacity: semaphore.NewWeighted(maxScanRecordCount), pages: make(chan []Entry),
+		capacity: semaphore.NewWeighted(maxScanRecordCount), failures: map[GroupID]error{},
+		directories: directorySet{bySealed: map[string]*listedDirectory{}},
 	}
 	if end := strings.LastIndex(options.Prefix, sealing.Separator); end >= 0 {
 		s.query.Prefix = c.keys.SelectByName(options.Prefix).SealName(options.Prefix[:end])
+	}
+	if len(options.Subdirectories) > 0 {
+		s.selectSubdirectories(options.Subdirectories)
+	} else if !isShallow && options.Prefix != "" && !strings.HasSuffix(options.Prefix, sealing.Separator) {
+		s.isNarrowing, s.query.Shallow = true, true
 	}
 	s.pageWeight.Store(maxPageWeight)
 	return s
 }
 
+// selectSubdirectories takes names that end in a slash. The witnesses apply the selection unless it is too large for a request.
+func (s *scan) selectSubdirectories(names []string) {
+	s.subdirectories = map[string]bool{}
+	for _, name := range names {
+		s.subdirectories[name] = true
+		if len(names) <= protocol.MaxSubdirectoryCount {
+			sealed := s.client.keys.SelectByName(name).SealName(strings.TrimSuffix(name, sealing.Separator))
+			s.query.Subdirectories = append(s.query.Subdirectories, sealed.HashLastSegment())
+		}
+	}
+	slices.Sort(s.query.Subdirectories)
+}
+
+func (s *scan) isSelected(name string) bool {
+	rest, hasPrefix := strings.CutPrefix(name, s.options.Prefix)
+	if !hasPrefix || s.subdirectories == nil {
+		return hasPrefix
+	}
+	end := strings.Index(rest, sealing.Separator)
+	return end >= 0 && s.subdirectories[name[:len(s.options.Prefix)+end+1]]
+}
+
 // iterateEntries may run once. It includes bucket markers.
 func (s *scan) iterateEntries(ctx context.Context, groups []GroupID) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
+		if _, err := s.client.checkListing(s.options.Prefix); err != nil {
+			yield(Entry{}, err)
+			return
+		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		if s.options.Stranded || !s.options.RecordsOnly {
 			s.checker = s.client.NewCopyChecker(ctx)
 		}
-		go s.readGroups(ctx, groups, cancel)
+		s.pages = make(chan []Entry)
+		go func() {
+			defer close(s.pages)
+			if s.query.Shallow && len(s.query.Prefix) == 0 {
+				s.readBuckets(ctx, groups, cancel)
+			} else {
+				s.readGroups(ctx, groups, cancel)
+			}
+			if s.isNarrowing {
+				s.readMatchingDirectories(ctx, groups, cancel)
+			}
+		}()
 		for page := range s.pages {
 			for _, entry := range page {
 				if !yield(entry, nil) {
@@ -77,34 +124,89 @@ func (s *scan) iterateEntries(ctx context.Context, groups []GroupID) iter.Seq2[E
 				}
 			}
 		}
+		if s.options.CountsDocuments && s.query.Shallow && !s.isNarrowing {
+			for _, entry := range s.directories.listEntries() {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+		}
 		switch {
-		case s.failureCount > 0 && s.options.ContinueOnError:
+		case s.failure != nil && s.options.ContinueOnError:
 			yield(Entry{}, s.describeFailures(len(groups)))
-		case s.failureCount > 0:
+		case s.failure != nil:
 			yield(Entry{}, s.failure)
+		default:
+			if err := s.client.finishListing(s.options.Prefix); err != nil {
+				yield(Entry{}, err)
+			}
 		}
 	}
 }
 
+// readBuckets takes the collections from the profile, because the archive's key does not open their names.
+func (s *scan) readBuckets(ctx context.Context, groups []GroupID, cancel func()) {
+	if s.client.keys.GetArchiveKeys().CheckAccess() == nil {
+		s.query.Scope = protocol.ArchiveScope
+		s.readGroups(ctx, groups, cancel)
+		s.query.Scope = ""
+	}
+	if entries := s.addCollections(); !s.delaysDirectories() {
+		if err := s.deliverEntries(ctx, groups[0], entries); err != nil {
+			s.recordFailure(groups[0], err)
+		}
+	}
+}
+
+func (s *scan) delaysDirectories() bool { return s.isNarrowing || s.options.CountsDocuments }
+
+// readMatchingDirectories is the second pass of isNarrowing. It spends no second timeout on a group that has not answered the first.
+func (s *scan) readMatchingDirectories(ctx context.Context, groups []GroupID, cancel func()) {
+	var names []string
+	for _, entry := range s.directories.listEntries() {
+		names = append(names, entry.Name)
+	}
+	if len(names) > 0 {
+		s.query.Shallow = false
+		s.selectSubdirectories(names)
+		s.readGroups(ctx, slices.DeleteFunc(slices.Clone(groups), func(group GroupID) bool {
+			code := GetCode(s.failures[group])
+			return code != CodeOK && code != CodeUnrecovered && code != CodeCorrupt && code != CodeDenied
+		}), cancel)
+	}
+}
+
+// isUnreached reports whether err is no finding about a group: this machine did not reach it, or the scan ended.
+func isUnreached(err error) bool {
+	return GetCode(err) == CodeUnreachable || errors.Is(err, context.Canceled)
+}
+
 func (s *scan) describeFailures(groupCount int) error {
-	summary := fmt.Sprintf("the listing is incomplete in %d of %d groups", s.failureCount, groupCount)
-	if s.unreachedCount > 0 && s.unreachedCount < s.failureCount {
-		summary += fmt.Sprintf(", of which %d were not reached and may be healthy", s.unreachedCount)
+	summary, unreachedCount := fmt.Sprintf("the listing is incomplete in %d of %d groups", len(s.failures), groupCount), 0
+	for _, err := range s.failures {
+		if isUnreached(err) {
+			unreachedCount++
+		}
+	}
+	if unreachedCount > 0 && unreachedCount < len(s.failures) {
+		summary += fmt.Sprintf(", of which %d were not reached and may be healthy", unreachedCount)
 	}
 	return classifyError(GetCode(s.failure), s.failure, "%s", summary)
 }
 
 func (s *scan) readGroups(ctx context.Context, groups []GroupID, cancel func()) {
-	defer close(s.pages)
+	reportFailure := func(group GroupID, err error) {
+		s.recordFailure(group, err)
+		if !s.options.ContinueOnError || s.client.CheckLink(err) != nil {
+			cancel()
+		}
+	}
 	var workers errgroup.Group
 	workers.SetLimit(maxScanGroupCount)
-	for _, group := range groups {
+	for _, group := range s.gatherGroups(ctx, groups, reportFailure) {
 		workers.Go(func() error {
 			if err := s.readGroup(ctx, group); err != nil {
-				s.recordFailure(err)
-				if !s.options.ContinueOnError || s.client.CheckLink(err) != nil {
-					cancel()
-				}
+				reportFailure(group, err)
 			}
 			return nil
 		})
@@ -112,17 +214,13 @@ func (s *scan) readGroups(ctx context.Context, groups []GroupID, cancel func()) 
 	_ = workers.Wait()
 }
 
-func (s *scan) recordFailure(err error) {
+func (s *scan) recordFailure(group GroupID, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isUnreached := GetCode(err) == CodeUnreachable || errors.Is(err, context.Canceled)
-	if s.failure == nil || !isUnreached && s.unreachedCount == s.failureCount {
+	if s.failure == nil || isUnreached(s.failure) && !isUnreached(err) {
 		s.failure = err
 	}
-	s.failureCount++
-	if isUnreached {
-		s.unreachedCount++
-	}
+	s.failures[group] = cmp.Or(s.failures[group], err)
 }
 
 func (s *scan) readGroup(ctx context.Context, group GroupID) error {
@@ -173,7 +271,7 @@ func (s *scan) readPage(ctx context.Context, group GroupID, query protocol.ListR
 	}
 	s.pageWeight.Store(min(max(int64(len(page.Records)+len(page.Directories)), minPageWeight), maxPageWeight))
 	s.readMissingNames(ctx, page)
-	entries := s.openPage(page, reportUnreadable)
+	entries := s.openPage(page, func(_ ObjectID, err error) { reportUnreadable(err) })
 	if len(entries) == 0 {
 		return page, nil
 	}
@@ -188,11 +286,15 @@ func (s *scan) readPage(ctx context.Context, group GroupID, query protocol.ListR
 			return nil, err
 		}
 	}
+	return page, s.deliverEntries(ctx, group, entries)
+}
+
+func (s *scan) deliverEntries(ctx context.Context, group GroupID, entries []Entry) error {
 	select {
 	case s.pages <- entries:
-		return page, nil
+		return nil
 	case <-ctx.Done():
-		return nil, newInterruptedError(group, ctx.Err())
+		return newInterruptedError(group, ctx.Err())
 	}
 }
 
@@ -238,17 +340,23 @@ func checkNames(group GroupID, records []protocol.Record) error {
 	return nil
 }
 
-// openPage decrypts the records of a page that have a name. It omits each that it cannot, and passes the error to reportUnreadable.
-func (s *scan) openPage(page *protocol.RecordPage, reportUnreadable func(error)) []Entry {
+// openPage decrypts the records of a page that have a name. It omits each that it cannot, and passes the error to reportUnreadable,
+// with the zero ID for a directory.
+func (s *scan) openPage(page *protocol.RecordPage, reportUnreadable func(ObjectID, error)) []Entry {
 	entries := make([]Entry, 0, len(page.Records))
+	var markers []protocol.SealedName
 	for index := range page.Records {
 		sealed := &page.Records[index]
 		if len(sealed.Name) == 0 {
 			continue
 		}
 		record, isListed, err := s.openListedRecord(sealed)
-		if id := sealed.Label.Object; err != nil {
-			reportUnreadable(classifyError(CodeCorrupt, err, "object %s cannot be listed, and 'custody rm --object-id %s' deletes it", id, id))
+		if id := sealed.Label.Object; GetCode(err) == CodeDenied {
+			reportUnreadable(id, err)
+		} else if err != nil {
+			reportUnreadable(id, classifyError(CodeCorrupt, err, "object %s cannot be listed, and 'custody rm --object-id %s' deletes it", id, id))
+		} else if isListed && s.listsMarkersAsDirectories && sealing.IsBucketMarker(id) {
+			markers = append(markers, sealed.Name)
 		} else if isListed {
 			entries = append(entries, Entry{Record: record})
 		}
@@ -258,13 +366,18 @@ func (s *scan) openPage(page *protocol.RecordPage, reportUnreadable func(error))
 			s.client.operations.SuggestHolder(entries[index].ObjectID, entries[index].Holder)
 		}
 	})
-	return s.appendDirectories(entries, page.Directories, reportUnreadable)
+	added := s.addDirectories(page.Directories, page.GetDocumentCount, reportUnreadable)
+	added = append(added, s.addDirectories(markers, func(int) int { return 0 }, reportUnreadable)...)
+	if s.delaysDirectories() {
+		return entries
+	}
+	return append(entries, added...)
 }
 
 // openListedRecord omits a record with the name of another object. No read or delete of that name reaches it, so it is no document.
 func (s *scan) openListedRecord(sealed *protocol.Record) (record Record, isListed bool, err error) {
 	name, err := s.client.keys.SelectByID(sealed.Label.Object).OpenName(sealed.Name)
-	if err != nil || !strings.HasPrefix(name, s.options.Prefix) {
+	if err != nil || !s.isSelected(name) {
 		return Record{}, false, err
 	}
 	if id := sealed.Label.Object; s.client.GetObjectID(name) != id {
@@ -275,19 +388,4 @@ func (s *scan) openListedRecord(sealed *protocol.Record) (record Record, isListe
 	}
 	record, err = s.client.openRecord(name, sealed)
 	return record, err == nil, err
-}
-
-func (s *scan) appendDirectories(entries []Entry, directories []protocol.SealedName, reportUnreadable func(error)) []Entry {
-	for _, sealed := range directories {
-		if _, isYielded := s.directories.LoadOrStore(string(sealed), nil); isYielded {
-			continue
-		}
-		name, err := s.client.keys.SelectByName(s.options.Prefix).OpenName(sealed)
-		if err != nil {
-			reportUnreadable(classifyError(CodeCorrupt, err, "a directory cannot be listed, and 'custody ls' names its objects"))
-		} else if strings.HasPrefix(name, s.options.Prefix) {
-			entries = append(entries, Entry{Record: Record{Info: Info{Name: name + sealing.Separator}}, IsDirectory: true})
-		}
-	}
-	return entries
 }

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"custody/internal/core/gather"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
@@ -12,6 +13,7 @@ const maxBackgroundRequestCount = 64
 func (p *Peer) registerHandlers() {
 	r := p.host.Reactor
 	p.node.HandleRequests(requestDisk{p})
+	gather.StartService(gather.Config{Reactor: r, Table: p.table, Router: p.node.Router, VerifySignature: p.disk.Identity.VerifySignature})
 	reactor.Handle(r, p.handleGetPeerStatus)
 	reactor.Handle(r, p.handleDialBack)
 }

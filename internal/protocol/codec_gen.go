@@ -4101,6 +4101,218 @@ func (z *DeclareFork) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *DelegatedRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Delegation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Delegation")
+		return
+	}
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendBytes(o, (z.Start)[:])
+	o = msgp.AppendDuration(o, z.Timeout)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
+	for za0002 := range z.Copies {
+		o, err = z.Copies[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DelegatedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Delegation.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delegation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Start)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Timeout, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Timeout")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies")
+			return
+		}
+		if cap(z.Copies) >= int(zb0003) {
+			z.Copies = (z.Copies)[:zb0003]
+		} else {
+			z.Copies = make([]CopyRef, zb0003)
+		}
+		for za0002 := range z.Copies {
+			bts, err = z.Copies[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copies", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DelegatedRequest) Msgsize() (s int) {
+	s = 1 + z.Delegation.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.DurationSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Copies {
+		s += z.Copies[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Delegation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint64(o, uint64(z.Gatherer))
+	o = msgp.AppendInt64(o, int64(z.SignedAt))
+	o = msgp.AppendBool(o, z.IsForPeerStatus)
+	o, err = z.Query.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Query")
+		return
+	}
+	o = msgp.AppendBytes(o, z.Certificate)
+	o = msgp.AppendBytes(o, z.Signature)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Delegation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gatherer")
+				return
+			}
+			z.Gatherer = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SignedAt")
+				return
+			}
+			z.SignedAt = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsForPeerStatus, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsForPeerStatus")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Query.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Query")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Certificate, bts, err = msgp.ReadBytesBytes(bts, z.Certificate)
+		if err != nil {
+			err = msgp.WrapError(err, "Certificate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Signature, bts, err = msgp.ReadBytesBytes(bts, z.Signature)
+		if err != nil {
+			err = msgp.WrapError(err, "Signature")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Delegation) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + z.Query.Msgsize() + msgp.BytesPrefixSize + len(z.Certificate) + msgp.BytesPrefixSize + len(z.Signature)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Delete) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -5968,6 +6180,345 @@ func (z *FormerHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z FormerHolder) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GatherPeerStatuses) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Delegation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Delegation")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
+	for za0001 := range z.Peers {
+		o = msgp.AppendUint64(o, uint64(z.Peers[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GatherPeerStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Delegation.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delegation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Peers")
+			return
+		}
+		if cap(z.Peers) >= int(zb0002) {
+			z.Peers = (z.Peers)[:zb0002]
+		} else {
+			z.Peers = make([]PeerID, zb0002)
+		}
+		for za0001 := range z.Peers {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Peers", za0001)
+					return
+				}
+				z.Peers[za0001] = PeerID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GatherPeerStatuses) Msgsize() (s int) {
+	s = 1 + z.Delegation.Msgsize() + msgp.ArrayHeaderSize + (len(z.Peers) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GatherRecords) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Delegation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Delegation")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+	for za0001 := range z.Groups {
+		o = msgp.AppendUint32(o, uint32(z.Groups[za0001]))
+	}
+	o = msgp.AppendBool(o, z.ChecksCopies)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GatherRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Delegation.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delegation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Groups")
+			return
+		}
+		if cap(z.Groups) >= int(zb0002) {
+			z.Groups = (z.Groups)[:zb0002]
+		} else {
+			z.Groups = make([]GroupID, zb0002)
+		}
+		for za0001 := range z.Groups {
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0001)
+					return
+				}
+				z.Groups[za0001] = GroupID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ChecksCopies, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChecksCopies")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GatherRecords) Msgsize() (s int) {
+	s = 1 + z.Delegation.Msgsize() + msgp.ArrayHeaderSize + (len(z.Groups) * (msgp.Uint32Size)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GatheredPeerStatuses) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Statuses)))
+	for za0001 := range z.Statuses {
+		o, err = z.Statuses[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Statuses", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GatheredPeerStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Statuses")
+			return
+		}
+		if cap(z.Statuses) >= int(zb0002) {
+			z.Statuses = (z.Statuses)[:zb0002]
+		} else {
+			z.Statuses = make([]PeerStatus, zb0002)
+		}
+		for za0001 := range z.Statuses {
+			bts, err = z.Statuses[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Statuses", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GatheredPeerStatuses) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Statuses {
+		s += z.Statuses[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GatheredRecords) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Routes)))
+	for za0001 := range z.Routes {
+		o = msgp.AppendUint64(o, uint64(z.Routes[za0001]))
+	}
+	o, err = z.Page.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Page")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Contacts)))
+	for za0002 := range z.Contacts {
+		o, err = z.Contacts[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Contacts", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GatheredRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Routes")
+			return
+		}
+		if cap(z.Routes) >= int(zb0002) {
+			z.Routes = (z.Routes)[:zb0002]
+		} else {
+			z.Routes = make([]Position, zb0002)
+		}
+		for za0001 := range z.Routes {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Routes", za0001)
+					return
+				}
+				z.Routes[za0001] = Position(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Page.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Page")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Contacts")
+			return
+		}
+		if cap(z.Contacts) >= int(zb0004) {
+			z.Contacts = (z.Contacts)[:zb0004]
+		} else {
+			z.Contacts = make([]PeerRecord, zb0004)
+		}
+		for za0002 := range z.Contacts {
+			bts, err = z.Contacts[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Contacts", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GatheredRecords) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Routes) * (msgp.Uint64Size)) + z.Page.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Contacts {
+		s += z.Contacts[za0002].Msgsize()
+	}
 	return
 }
 
@@ -22589,8 +23140,8 @@ func (z VersionState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendBool(o, z.IsConnected)
 	o = msgp.AppendDuration(o, z.Epoch)
 	o = msgp.AppendBool(o, z.RotationPaused)
@@ -22658,6 +23209,7 @@ func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsGatherer)
 	return
 }
 
@@ -22898,6 +23450,14 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsGatherer, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsGatherer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -22912,7 +23472,7 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *View) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 3 + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Generations {
 		s += z.Generations[za0001].Msgsize()
 	}
@@ -22940,6 +23500,7 @@ func (z *View) Msgsize() (s int) {
 	for za0008 := range z.KeyGrants {
 		s += z.KeyGrants[za0008].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -120,7 +120,7 @@ func authorizeScope(caller Caller, message Message) *Error {
 		visitObjects(request.Versions, getCopyObject, checkObject)
 	case *VerifyCopies:
 		visitObjects(request.Copies, getCopyObject, checkObject)
-	case *ListRecords, *GetEvents: // Their replies have only the scope.
+	case *ListRecords, *GatherRecords, *GetEvents: // Their replies have only the scope.
 		checkRead()
 	case *GetStripes:
 		checkRead(request.Object)

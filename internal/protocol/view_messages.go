@@ -60,6 +60,8 @@ type View struct {
 	// Collections and KeyGrants are the caller's part of the directory's. Only a client without the directory gets them, and only without Routes.
 	Collections []Collection
 	KeyGrants   []KeyGrant
+
+	IsGatherer bool // The peer accepts GatherRecords.
 }
 
 // GroupGeneration is the newest known generation of a group.

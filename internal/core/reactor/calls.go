@@ -38,11 +38,15 @@ type pendingCall struct {
 	callback     func(protocol.Message, error) // Nil after the timeout.
 }
 
-// isLatencyMeasured excludes a ping, which costs its receiver nothing and would hide congestion, and a confirmation, which waits for other peers.
+// isLatencyMeasured excludes a ping, which costs its receiver nothing and would hide congestion, and the requests that wait for other peers.
 func isLatencyMeasured(request protocol.Message) bool {
-	_, isPing := request.(*protocol.Ping)
-	query, isView := request.(*protocol.GetView)
-	return !isPing && (!isView || !query.ConfirmsLease)
+	switch request := request.(type) {
+	case *protocol.Ping, *protocol.GatherRecords, *protocol.GatherPeerStatuses, *protocol.DelegatedRequest:
+		return false
+	case *protocol.GetView:
+		return !request.ConfirmsLease
+	}
+	return true
 }
 
 // Call sends a request and later runs callback exactly once, never before Call returns.

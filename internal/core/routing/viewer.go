@@ -71,6 +71,7 @@ type viewer struct {
 	retired     map[protocol.PeerID]bool
 	responsive  []Contact // The last peers that sent a view, connected ones first.
 	dialCounts  map[protocol.PeerID]int
+	gatherers   map[protocol.PeerID]bool // The connected peers whose last view had IsGatherer.
 	// tableOffset selects the candidates from the table. It changes at its expiry, and after a failed comparison.
 	tableOffset          int
 	tableOffsetExpiresAt reactor.Instant
@@ -111,7 +112,7 @@ func NewClient(r *reactor.Reactor, table *directory.Table, config ClientConfig) 
 	router.viewer = &viewer{
 		ClientConfig: config, reactor: r, table: table, connectedAt: reactor.Stamp{Monotonic: r.GetNow() - timing.MaxViewAge},
 		generations: map[protocol.GroupID]protocol.Generation{}, retired: map[protocol.PeerID]bool{}, dialCounts: map[protocol.PeerID]int{},
-		usedGroups: map[protocol.GroupID]*usedGroup{},
+		usedGroups: map[protocol.GroupID]*usedGroup{}, gatherers: map[protocol.PeerID]bool{},
 	}
 	router.viewer.timer = r.NewTimer(router.viewer.compareViews)
 	return router
@@ -345,6 +346,7 @@ func (v *viewer) mergeView(view peerView) {
 			used.routePosition, used.routeSource = newer.Position, view.contact
 		}
 	}
+	v.gatherers[view.contact.ID] = view.IsGatherer && view.IsConnected
 	v.responsive = slices.DeleteFunc(v.responsive, func(c Contact) bool { return c.ID == view.contact.ID || v.isRetired(c.ID) })
 	if v.isRetired(view.contact.ID) {
 		return

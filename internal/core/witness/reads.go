@@ -68,6 +68,9 @@ func (r *reader) answerQuery(caller protocol.Caller, query protocol.Message, rep
 		r.answerConfirmed(reply, func() protocol.Message { return selectReply(r.leader.GetLedger().GetUploads().ListChunks(request)) })
 	case *protocol.ListRecords:
 		r.answerConfirmed(reply, func() protocol.Message {
+			if count := len(request.Subdirectories); count > protocol.MaxSubdirectoryCount {
+				return protocol.NewError(protocol.CodeInvalid, "the query names %d subdirectories, expected at most %d", count, protocol.MaxSubdirectoryCount)
+			}
 			query := *request
 			query.ExcludedHolders = r.listExcludedHolders(caller, request.ExcludedHolders)
 			return r.leader.GetLedger().ListRecords(&query)

@@ -55,15 +55,13 @@ type Config struct {
 // backend implements the storage interfaces of gofakes3. Its methods
 // require a context that the handler created, and return S3 errors.
 type backend struct {
-	client     *client.Client
-	buckets    *bucketCache
-	attempts   attemptTable
-	listings   *listing.Pager
-	uploads    *staging.Area
-	spoolBytes *semaphore.Weighted
-	heldBytes  *semaphore.Weighted
-	// markerSuffix ends each marker that may continue a snapshot of this process.
-	markerSuffix string
+	client       *client.Client
+	buckets      *bucketCache
+	attempts     attemptTable
+	listings     *listing.Pager
+	uploads      *staging.Area
+	spoolBytes   *semaphore.Weighted
+	heldBytes    *semaphore.Weighted
 	downloads    downloadTable
 	openingReads downloadTable // Reads that their holder has not answered yet.
 	guard        *compat.Guard
@@ -79,7 +77,7 @@ func Serve(ctx context.Context, listener *webserver.Listener, config Config) err
 		return errors.Join(errors.New("the profile has no s3_access_key or no s3_secret_key; add both"), listener.Close())
 	}
 	storage := &backend{
-		client: config.Client, buckets: newBucketCache(config.Client), markerSuffix: newMarkerSuffix(),
+		client: config.Client, buckets: newBucketCache(config.Client),
 		spoolBytes: semaphore.NewWeighted(maxSpooledSize), heldBytes: semaphore.NewWeighted(maxHeldSize),
 		guard: compat.NewGuard(config.Client),
 	}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"hash/crc32"
 	"regexp"
@@ -15,14 +14,12 @@ import (
 	"custody/internal/frontend/gateway/listing"
 )
 
-// A marker ends in a suffix that names the gateway process which issued it. Only that process knows that its snapshot is
-// no older than the first page of the listing; any other gathers a new one. The suffix needs no encoding in XML or a URL.
+// A marker ends in a suffix with the ID of its listing's cursor. Any other gateway process starts a new listing there.
+// The suffix needs no encoding in XML or a URL.
 const markerSuffixPrefix = "-custody-page-"
 
 // markerPattern matches a key, a suffix and their checksum, which tells a marker from a key of the same form.
 var markerPattern = regexp.MustCompile("(?s)^(.*)(" + markerSuffixPrefix + "[A-Z2-7]{26,})-[0-9a-f]{8}$")
-
-func newMarkerSuffix() string { return markerSuffixPrefix + rand.Text() }
 
 func formatMarker(key, suffix string) string {
 	return fmt.Sprintf("%s%s-%08x", key, suffix, crc32.ChecksumIEEE([]byte(key+suffix)))
@@ -53,10 +50,10 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 	}
 	query, isFirstPage := listing.Query{Bucket: bucket, Prefix: prefix.Prefix, Delimiter: prefix.Delimiter}, request.Marker == ""
 	page, err := b.listings.GetPage(ctx, listing.Request{
-		Query:          query,
-		Marker:         markerKey,
-		MaxCount:       int(request.MaxKeys),
-		IsContinuation: suffix == b.markerSuffix,
+		Query:    query,
+		Marker:   markerKey,
+		MaxCount: int(request.MaxKeys),
+		CursorID: strings.TrimPrefix(suffix, markerSuffixPrefix),
 	})
 	if err == nil && len(page.Entries) == 0 {
 		err = b.buckets.confirmBucket(ctx, bucket)
@@ -71,8 +68,8 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 	if page.IsTruncated {
 		result.NextMarker = page.Entries[len(page.Entries)-1].Key
 		// The marker of ListObjects is visible, and stays a plain key if gathering each page costs little.
-		if current.query.Get("list-type") == "2" || page.SnapshotSize > gofakes3.MaxBucketKeys || hasMarkerSuffix(result.NextMarker) {
-			result.NextMarker = formatMarker(result.NextMarker, b.markerSuffix)
+		if current.query.Get("list-type") == "2" || page.KeyCount > gofakes3.MaxBucketKeys || hasMarkerSuffix(result.NextMarker) {
+			result.NextMarker = formatMarker(result.NextMarker, markerSuffixPrefix+page.CursorID)
 		}
 		current.nextMarker = result.NextMarker
 	}
@@ -97,13 +94,15 @@ func isInvalidInXML(character rune) bool {
 	return character < ' ' && !strings.ContainsRune("\t\n\r", character)
 }
 
-// gatherEntries lets the witnesses collapse directories if the delimiter is a slash.
-func (b *backend) gatherEntries(ctx context.Context, query listing.Query, builder *listing.Builder) error {
-	prefix := joinName(query.Bucket, query.Prefix)
-	if query.Delimiter == "/" {
-		for entry, err := range b.client.ListDirectory(ctx, prefix) {
+func (b *backend) gatherEntries(ctx context.Context, selection listing.Selection, builder *listing.Builder) error {
+	options := client.ListOptions{Prefix: joinName(selection.Bucket, selection.Prefix), CountsDocuments: true}
+	for _, key := range selection.Subdirectories {
+		options.Subdirectories = append(options.Subdirectories, joinName(selection.Bucket, key))
+	}
+	if len(options.Subdirectories) > 0 {
+		for record, err := range b.client.List(ctx, options) {
 			if err == nil {
-				err = builder.Add(b.newListingEntry(&entry.Record))
+				err = builder.Add(b.newListingEntry(&record))
 			}
 			if err != nil {
 				return err
@@ -111,9 +110,11 @@ func (b *backend) gatherEntries(ctx context.Context, query listing.Query, builde
 		}
 		return nil
 	}
-	for record, err := range b.client.List(ctx, client.ListOptions{Prefix: prefix}) {
-		if err == nil {
-			err = builder.Add(b.newListingEntry(&record))
+	for entry, err := range b.client.ListLevel(ctx, options) {
+		if _, key, _ := strings.Cut(entry.Name, "/"); err == nil && entry.IsDirectory {
+			err = builder.Add(listing.Entry{Key: key, DocumentCount: entry.DocumentCount})
+		} else if err == nil {
+			err = builder.Add(b.newListingEntry(&entry.Record))
 		}
 		if err != nil {
 			return err

@@ -36,7 +36,7 @@ func (a *Admin) SurveyArchive(ctx context.Context) (*Survey, error) {
 }
 
 // GetStatus returns the totals of a survey that asks every group, but no further peer after pollPeriod.
-// Each peer costs a TLS handshake, so a slow machine cannot promptly ask all those of a large archive.
+// A slow link cannot promptly carry the replies of a large archive.
 func (a *Admin) GetStatus(ctx context.Context, pollPeriod time.Duration) (Status, error) {
 	survey, err := a.runSurvey(ctx, pollPeriod)
 	if err != nil {
@@ -242,27 +242,33 @@ func describePeer(table *directory.Table, record protocol.PeerRecord) Peer {
 func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentPeerTimeout time.Duration) ([]Peer, error) {
 	startedAt := time.Now()
 	var indexes []int
+	var ids []protocol.PeerID
 	for _, index := range rand.Perm(len(peers)) {
 		if peer := &peers[index]; peer.State.IsRetired() || peer.Address == "" {
 			peer.Reason = protocol.RefusalReason(peer.State)
 		} else {
-			indexes = append(indexes, index)
+			indexes, ids = append(indexes, index), append(ids, peer.ID)
 		}
 	}
-	err := concurrency.VisitItems(ctx, indexes, peerConcurrency, func(ctx context.Context, _, index int) error {
+	gatherContext, stopGathering := context.WithTimeout(ctx, pollPeriod)
+	defer stopGathering()
+	findGatheredStatus := a.gatherPeerStatuses(gatherContext, ids)
+	err := concurrency.VisitItems(ctx, indexes, peerConcurrency, func(ctx context.Context, _, index int) (err error) {
 		peer := peers[index]
 		call := a.newPeerCall(peer.ID)
 		if !peer.AbsentSince.IsZero() {
 			call = a.newAbsentPeerCall(peer.ID, absentPeerTimeout)
 		}
-		wasAsked := false
-		status, err := session.RunPacedCall(ctx, a.session, call, func(ctx context.Context) (*protocol.PeerStatus, error) {
-			if !wasAsked && time.Since(startedAt) >= pollPeriod {
-				return nil, errPollPeriodEnded
-			}
-			wasAsked = true
-			return attemptPeerCall[*protocol.PeerStatus](ctx, a, peer.ID, &protocol.GetPeerStatus{})
-		})
+		status, wasAsked := findGatheredStatus(peer.ID), false
+		if status == nil {
+			status, err = session.RunPacedCall(ctx, a.session, call, func(ctx context.Context) (*protocol.PeerStatus, error) {
+				if !wasAsked && time.Since(startedAt) >= pollPeriod {
+					return nil, errPollPeriodEnded
+				}
+				wasAsked = true
+				return attemptPeerCall[*protocol.PeerStatus](ctx, a, peer.ID, &protocol.GetPeerStatus{})
+			})
+		}
 		switch {
 		case errors.Is(err, fanout.ErrNotReached):
 			return err

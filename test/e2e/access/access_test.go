@@ -97,6 +97,11 @@ var accessRules = map[string]accessRule{
 	"ReadRequest":      {roles: readerRoles, path: dataPath},
 	"ReadBatchRequest": {roles: readerRoles, path: dataPath},
 
+	"GatherRecords":      {roles: readerRoles, path: controlPath},
+	"GatherPeerStatuses": {roles: administratorRole, path: controlPath},
+	"DelegatedRequest":   {roles: peerRole, path: controlPath},
+	"GatheredRecords":    {}, "GatheredPeerStatuses": {},
+
 	"StartDerivation":   {roles: peerRole, path: controlPath},
 	"CheckFormerCopies": {roles: peerRole, path: controlPath},
 	"GetDerivation":     {roles: peerRole, path: groupPath},

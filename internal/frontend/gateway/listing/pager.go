@@ -2,6 +2,7 @@ package listing
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
 	"sync"
 	"time"
@@ -11,12 +12,12 @@ import (
 
 // Config holds the source and the limits of a Pager.
 type Config struct {
-	// Gather adds every key that may match query to builder, or fails.
-	Gather              func(ctx context.Context, query Query, builder *Builder) error
-	MaxEntryCount       int // Entries of one listing.
+	// Gather adds every entry of selection to builder, or fails.
+	Gather              func(ctx context.Context, selection Selection, builder *Builder) error
+	MaxEntryCount       int // Entries of one call of Gather.
 	MaxGatherCount      int // Concurrent calls of Gather.
-	MaxCachedCount      int // Snapshots kept for later pages.
-	MaxCachedEntryCount int // Entries of all kept snapshots.
+	MaxCachedCount      int // Cursors kept for later pages.
+	MaxCachedEntryCount int // Entries of all kept cursors.
 	IdleTimeout         time.Duration
 }
 
@@ -25,39 +26,26 @@ type Request struct {
 	Query
 	Marker   string // The page starts after this key.
 	MaxCount int    // At least 1.
-	// IsContinuation states that Marker came from an earlier page of this Pager. Otherwise the request starts a new listing.
-	IsContinuation bool
+	// CursorID is that of the page that ended at Marker. Without it, or if that cursor is gone, the request starts a new listing.
+	CursorID string
 }
 
-// Page is a run of consecutive entries, which the caller must not modify.
+// Page is a run of consecutive entries.
 type Page struct {
-	Entries      []Entry
-	IsTruncated  bool
-	SnapshotSize int // The entries of all pages.
+	Entries     []Entry
+	IsTruncated bool
+	CursorID    string // A result of rand.Text, if IsTruncated.
+	KeyCount    int    // Estimates the entries of all pages.
 }
 
-// cachedSnapshot serves the later pages of every open listing of one Query.
-type cachedSnapshot struct {
-	query    Query
-	snapshot Snapshot
-	sequence uint64
-	// openMarkers counts the listings whose next page starts after each key.
-	openMarkers map[string]int
-	expiry      *time.Timer
-}
-
-// Pager answers page requests. It is safe for concurrent use.
-//
-// A later page is never older than the first page of its listing, because the cached
-// snapshot of a Query is only ever followed by one whose gathering began later.
+// Pager answers page requests. It is safe for concurrent use. A later page is never older than the first page of its listing,
+// because no two listings share a cursor.
 type Pager struct {
 	config      Config
 	gatherSlots *semaphore.Weighted
 
-	mutex        sync.Mutex
-	lastSequence uint64            // Orders the starts of all calls of Gather.
-	minSequence  uint64            // No snapshot below it may be cached, because a later one has been removed.
-	cache        []*cachedSnapshot // Least recently used first.
+	mutex sync.Mutex
+	cache []*cursor // Those that no request is using, least recently used first.
 }
 
 // NewPager returns a Pager with an empty cache.
@@ -65,104 +53,58 @@ func NewPager(config Config) *Pager {
 	return &Pager{config: config, gatherSlots: semaphore.NewWeighted(int64(config.MaxGatherCount))}
 }
 
-// GetPage returns the requested page. It calls Config.Gather unless the request continues a cached listing.
+// GetPage returns the requested page.
 func (p *Pager) GetPage(ctx context.Context, request Request) (Page, error) {
-	if page, isCached := p.continueListing(request); isCached {
-		return page, nil
-	}
-	if err := p.gatherSlots.Acquire(ctx, 1); err != nil {
-		return Page{}, err
-	}
-	defer p.gatherSlots.Release(1)
-	sequence := p.allocateSequence()
-	builder := &Builder{query: request.Query, maxEntryCount: p.config.MaxEntryCount, commonPrefixes: map[string]struct{}{}}
-	if err := p.config.Gather(ctx, request.Query, builder); err != nil {
-		return Page{}, err
-	}
-	return p.startListing(request, builder.buildSnapshot(), sequence), nil
-}
-
-func (p *Pager) allocateSequence() uint64 {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.lastSequence++
-	return p.lastSequence
-}
-
-func (p *Pager) continueListing(request Request) (Page, bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	cached := p.findSnapshot(request.Query)
-	if !request.IsContinuation || cached == nil || cached.openMarkers[request.Marker] == 0 {
-		return Page{}, false
-	}
-	if cached.openMarkers[request.Marker]--; cached.openMarkers[request.Marker] == 0 {
-		delete(cached.openMarkers, request.Marker)
-	}
-	return p.issuePage(cached, request), true
-}
-
-func (p *Pager) startListing(request Request, snapshot Snapshot, sequence uint64) Page {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	cached := p.findSnapshot(request.Query)
-	if cached == nil {
-		if page := snapshot.getPage(request.Marker, request.MaxCount); !page.IsTruncated || sequence < p.minSequence {
-			return page
+	c := p.takeCursor(func(c *cursor) bool {
+		return c.id == request.CursorID && c.query == request.Query && c.marker == request.Marker
+	})
+	if c == nil {
+		c = &cursor{id: rand.Text(), query: request.Query, marker: request.Marker, batchSize: initialBatchSize}
+		if err := p.pushFrame(ctx, c, Selection{Bucket: request.Bucket, Prefix: request.Prefix}, nil); err != nil {
+			return Page{}, err
 		}
-		cached = &cachedSnapshot{query: request.Query, openMarkers: map[string]int{}}
-		cached.expiry = time.AfterFunc(p.config.IdleTimeout, func() { p.expireSnapshot(cached) })
 	}
-	if sequence > cached.sequence {
-		cached.snapshot, cached.sequence = snapshot, sequence
+	page, err := p.readPage(ctx, c, request.MaxCount)
+	if err != nil {
+		return Page{}, err
 	}
-	page := p.issuePage(cached, request)
-	for len(p.cache) > p.config.MaxCachedCount || p.countCachedEntries() > p.config.MaxCachedEntryCount {
-		p.removeSnapshot(p.cache[0])
-	}
-	return page
-}
-
-// issuePage records the marker of the next page, and frees a snapshot that has no open listing.
-func (p *Pager) issuePage(cached *cachedSnapshot, request Request) Page {
-	page := cached.snapshot.getPage(request.Marker, request.MaxCount)
 	if page.IsTruncated {
-		cached.openMarkers[page.Entries[len(page.Entries)-1].Key]++
+		page.CursorID = c.id
+		p.storeCursor(c)
 	}
-	if len(cached.openMarkers) == 0 {
-		p.removeSnapshot(cached)
-		return page
-	}
-	p.cache = append(slices.DeleteFunc(p.cache, func(other *cachedSnapshot) bool { return other == cached }), cached)
-	cached.expiry.Reset(p.config.IdleTimeout)
-	return page
+	return page, nil
 }
 
-func (p *Pager) findSnapshot(query Query) *cachedSnapshot {
-	for _, cached := range p.cache {
-		if cached.query == query {
-			return cached
-		}
+// takeCursor removes the matching cursor from the cache, or returns nil.
+func (p *Pager) takeCursor(matches func(*cursor) bool) *cursor {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if index := slices.IndexFunc(p.cache, matches); index >= 0 {
+		return p.removeCursor(index)
 	}
 	return nil
 }
 
-func (p *Pager) countCachedEntries() int {
-	count := 0
+func (p *Pager) storeCursor(stored *cursor) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	stored.expiry = time.AfterFunc(p.config.IdleTimeout, func() { p.takeCursor(func(c *cursor) bool { return c == stored }) })
+	p.cache = append(p.cache, stored)
+	for len(p.cache) > p.config.MaxCachedCount || p.countCachedEntries() > p.config.MaxCachedEntryCount {
+		p.removeCursor(0)
+	}
+}
+
+func (p *Pager) countCachedEntries() (count int) {
 	for _, cached := range p.cache {
-		count += len(cached.snapshot)
+		count += cached.countEntries()
 	}
 	return count
 }
 
-func (p *Pager) expireSnapshot(cached *cachedSnapshot) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.removeSnapshot(cached)
-}
-
-func (p *Pager) removeSnapshot(cached *cachedSnapshot) {
-	cached.expiry.Stop()
-	p.cache = slices.DeleteFunc(p.cache, func(other *cachedSnapshot) bool { return other == cached })
-	p.minSequence = max(p.minSequence, cached.sequence)
+func (p *Pager) removeCursor(index int) *cursor {
+	removed := p.cache[index]
+	removed.expiry.Stop()
+	p.cache = slices.Delete(p.cache, index, index+1)
+	return removed
 }

@@ -1,18 +1,16 @@
 // Package listing turns the archive's unordered listings into sorted S3 pages.
 //
-// The first page of a listing always gathers a new Snapshot, so it includes every
-// write that was acknowledged before the request. Later pages reuse that snapshot.
+// Peers cannot sort names. A listing therefore reads one level of the directory tree, sorts it, and reads what is below
+// a directory only when its pages reach that. All is read after the first page was requested, so no page lacks an earlier write.
 package listing
 
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"sort"
 	"strings"
 )
 
-// ErrTooLarge is returned by Builder.Add when a listing exceeds Config.MaxEntryCount.
+// ErrTooLarge is returned by Builder.Add when one call of Config.Gather exceeds Config.MaxEntryCount.
 var ErrTooLarge = errors.New("the listing is too large to sort")
 
 // Query selects the keys of one listing.
@@ -22,30 +20,31 @@ type Query struct {
 	Delimiter string // Empty for a recursive listing.
 }
 
-// Entry is an object or a common prefix.
+// Entry is an object or a common prefix, or a directory that has not been read. No Page has such a directory.
 type Entry struct {
 	Key        string
-	ETag       string // Empty for a common prefix.
+	ETag       string // Empty unless the entry is an object.
 	Size       int64
 	ModifiedAt int64 // Unix milliseconds.
 	Version    uint64
+	// DocumentCount is positive only for a directory, whose Key ends in a slash. It estimates the keys below that.
+	DocumentCount int
 }
 
 // IsCommonPrefix reports whether the entry stands for all keys that start with Key.
 func (e Entry) IsCommonPrefix() bool { return e.ETag == "" }
 
-// Snapshot is the complete result of a Query, in the byte order of the keys.
-type Snapshot []Entry
+func (e Entry) isDirectory() bool { return e.DocumentCount > 0 }
 
-// getPage returns at most maxCount entries whose keys follow marker.
-func (s Snapshot) getPage(marker string, maxCount int) Page {
-	rest := s[sort.Search(len(s), func(index int) bool { return s[index].Key > marker }):]
-	return Page{Entries: rest[:min(maxCount, len(rest))], IsTruncated: len(rest) > maxCount, SnapshotSize: len(s)}
+// followsMarker reports whether a page after marker may have the entry, or a key below it.
+func (e Entry) followsMarker(marker string) bool {
+	return e.Key > marker || e.isDirectory() && strings.HasPrefix(marker, e.Key)
 }
 
-// Builder collects the entries of one Query in any order.
+// Builder collects entries of one Query in any order.
 type Builder struct {
 	query          Query
+	marker         string
 	maxEntryCount  int
 	entries        []Entry
 	commonPrefixes map[string]struct{}
@@ -65,14 +64,12 @@ func (b *Builder) Add(entry Entry) error {
 		}
 		b.commonPrefixes[entry.Key] = struct{}{}
 	}
+	if !entry.followsMarker(b.marker) {
+		return nil
+	}
 	if len(b.entries) >= b.maxEntryCount {
-		return fmt.Errorf("%w: it has more than %d entries; use a longer prefix, the delimiter /, or 'custody ls'", ErrTooLarge, b.maxEntryCount)
+		return fmt.Errorf("%w: one directory has more than %d entries; use a longer prefix, or 'custody ls'", ErrTooLarge, b.maxEntryCount)
 	}
 	b.entries = append(b.entries, entry)
 	return nil
-}
-
-func (b *Builder) buildSnapshot() Snapshot {
-	slices.SortFunc(b.entries, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) })
-	return b.entries
 }
