@@ -351,13 +351,14 @@ func (s *scan) openPage(page *protocol.RecordPage, reportUnreadable func(ObjectI
 			continue
 		}
 		record, isListed, err := s.openListedRecord(sealed)
-		if id := sealed.Label.Object; GetCode(err) == CodeDenied {
+		switch id := sealed.Label.Object; {
+		case GetCode(err) == CodeDenied:
 			reportUnreadable(id, err)
-		} else if err != nil {
+		case err != nil:
 			reportUnreadable(id, classifyError(CodeCorrupt, err, "object %s cannot be listed, and 'custody rm --object-id %s' deletes it", id, id))
-		} else if isListed && s.listsMarkersAsDirectories && sealing.IsBucketMarker(id) {
+		case isListed && s.listsMarkersAsDirectories && sealing.IsBucketMarker(id):
 			markers = append(markers, sealed.Name)
-		} else if isListed {
+		case isListed:
 			entries = append(entries, Entry{Record: record})
 		}
 	}
