@@ -18,6 +18,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [What an independent reader found in that decision](recovery-review.md)
 - [Confirming a lease without feedback](lease-confirmation.md)
 - [Recovery of many groups](mass-recovery.md)
+- [One command after a raid](raid-command.md)
 - [Running two releases together](mixed-releases.md)
 - [One function decides every wipe](copy-decision.md)
 - [Refusing the name of a lost store](disputes.md)

@@ -371,3 +371,10 @@ A reader who wrote none of them judged the last three rows.
 | `TestEncoderThatReturnsNeitherCommitsNorWipes` | 20 peers instead of 13 | It loses two of 10 holders, and only one is promised. No such failure was seen. |
 | `TestMutationsAreCaught`, the oracle's `observeDeletes` | One executable has most mutations; the loop runs over operations instead of objects. | The same checks. The baseline of a mutation now runs in the mutated executable, with the mutation off. |
 | `TestPeersUnderAProcessorQuotaRecoverFromAPause` | Its limit on the rate included the machine's time for equal work. It bounds the unused quota and the counted work for each object instead; see [overload-loop.md](overload-loop.md#the-quota-test-on-an-idle-machine). | Stricter on counts. It misses processor time that grows without a count. |
+
+## The command after a raid
+
+| Test | Change | Finding |
+|---|---|---|
+| The oracle's "intact copy is recorded as missing" | It permits that mark after `--accept-decoded`, on a holder that the recovery has not asked. E1's check now forbids a rebuild of such a copy. | No earlier test consented beside a sleeping holder; see [raid-command.md](raid-command.md). |
+| The simulated `MayLackGroupLabels` | It is true for a misread label in every shape, as in the real store. | [The model was wrong.](bugs/misread-label-and-former-holder.md) |

@@ -24,7 +24,7 @@ func newAdministratorCommands(app *application) []*cobra.Command {
 		newDevCommand(app), newInitCommand(app), newHostCommand(app), newKeysCommand(app), newInviteCommand(app),
 		newCredentialsCommand(app), newRevokeCommand(app), newRenewCommand(app), newAlertCommand(app), newSettingsCommand(app),
 		newStatusCommand(app), newPeersCommand(app), newGroupsCommand(app), newTransfersCommand(app),
-		newAuditCommand(app), newEventsCommand(app), newRecoverGroupCommand(app), newSalvageCommand(app), newUpgradeCommand(app),
+		newAuditCommand(app), newEventsCommand(app), newRecoverCommand(app), newRecoverGroupCommand(app), newSalvageCommand(app), newUpgradeCommand(app),
 	}
 }
 

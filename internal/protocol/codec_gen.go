@@ -13624,8 +13624,8 @@ func (z ParityObstacle) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ParitySnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Stripes)))
 	for za0001 := range z.Stripes {
 		o, err = z.Stripes[za0001].MarshalMsg(o)
@@ -13653,6 +13653,7 @@ func (z *ParitySnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.RebuiltCount)
 	o = msgp.AppendUint64(o, z.DerivedByteCount)
 	o = msgp.AppendUint64(o, uint64(z.LastErasure))
+	o = msgp.AppendBool(o, z.AcceptsUnrecovered)
 	return
 }
 
@@ -13756,6 +13757,14 @@ func (z *ParitySnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptsUnrecovered, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptsUnrecovered")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13782,7 +13791,7 @@ func (z *ParitySnapshot) Msgsize() (s int) {
 	for za0003 := range z.FormerHolders {
 		s += z.FormerHolders[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -69,6 +69,8 @@ type ParitySnapshot struct {
 	RebuiltCount     uint64
 	DerivedByteCount uint64
 	LastErasure      Position // Of the last entry that has erased a key, or zero.
+	// AcceptsUnrecovered means that this generation has applied RecordProgress.AcceptsDecoded.
+	AcceptsUnrecovered bool
 }
 
 // StoredStripe is the replicated state of one stripe.

@@ -124,9 +124,10 @@ func (d *disk) MayLackLabels() bool {
 	return len(d.zeroedLabels) > 0 || d.lacksChecksum || d.hasGaps && len(d.setAside)+len(d.readAsFree) > 0
 }
 
-// MayLackGroupLabels implements holder.Store.
+// MayLackGroupLabels implements holder.Store. A label that reads as free fails the checksum of a real store, whatever shape.modelsChecksum says.
 func (d *disk) MayLackGroupLabels(group protocol.GroupID) bool {
-	return d.MayLackLabels() && slices.Contains(d.indexedGroups, group)
+	isMisread := slices.ContainsFunc(d.readAsFree, func(key copyKey) bool { return d.host.cluster.getGroup(key.object) == group })
+	return isMisread || d.MayLackLabels() && slices.Contains(d.indexedGroups, group)
 }
 
 func (d *disk) indexCopyGroups() {

@@ -88,6 +88,22 @@ var stripeMutations = []mutation{
 		original: "case source.Damage == protocol.CodeUnrecovered && !source.Label.Object.IsParity():", replacement: "case false:",
 	},
 	{
+		name: "former holder confirms beside a misread label", file: "core/holder/former_copies.go", tests: "ConfirmsNoWipeWhileItMisreads",
+		original: " || r.store.MayLackGroupLabels(query.Group)", replacement: "",
+	},
+	{
+		name: "seizure overrides decisive witnesses", file: "core/recovery/generation.go", tests: "LeavesAGroupToItsDecisiveWitnesses",
+		original: "!r.options.AwaitsDecisiveWitnesses ||", replacement: "true ||",
+	},
+	{
+		name: "consent rebuilds the documents of a sleeping holder", file: "core/witness/parity_planner.go", tests: "ConsentRebuildsNoDocument",
+		original: "!mark.IsLost && p.leader", replacement: "mark.IsLost && p.leader",
+	},
+	{
+		name: "leader consents by itself", file: "core/ledger/stripes/recovery.go", tests: "DecodesNoDocumentThatItsLostEntries",
+		original: "t.acceptsUnrecovered && ", replacement: "",
+	},
+	{
 		name: "recovery consents by itself", file: "core/ledger/recoverystate/commands.go", tests: "DecodesNoDocumentThatItsLostEntries",
 		original: "command.AcceptsDecoded && ", replacement: "",
 	},

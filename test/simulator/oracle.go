@@ -83,11 +83,12 @@ type appliedState struct {
 }
 
 type objectState struct {
-	record     protocol.Record // The last record, also after a delete.
-	exists     bool
-	observedAt protocol.Position
-	heldSince  time.Duration // The last change of holder.
-	newest     newestCopy
+	isPresumedMissing bool
+	record            protocol.Record // The last record, also after a delete.
+	exists            bool
+	observedAt        protocol.Position
+	heldSince         time.Duration // The last change of holder.
+	newest            newestCopy
 	// provisional is the last copy of a version above newest that the group vouched for while it awaited a witness.
 	provisional protocol.CopyRef
 	// overwrittenAt is the last position at which a store replaced a record of an earlier generation.
@@ -212,7 +213,12 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 		}
 	}
 	key := getCopyKey(record.Label.GetRef())
-	if (record.Damage == protocol.CodeMissing || record.Damage == protocol.CodeCorrupt) && !o.lostCopies[key] && o.failedReadCounts[key] < 2 {
+	// The consent to decode also marks the copies on peers that a recovery has not asked. checkPendingDerivation forbids their rebuild until then.
+	if object.record.Damage == protocol.CodeUnrecovered && record.Damage == protocol.CodeMissing {
+		object.isPresumedMissing = o.getGroupState(key.object).ledger.GetRecovery().IsUnasked(record.GetHolder())
+	}
+	object.isPresumedMissing = object.isPresumedMissing && record.Damage == protocol.CodeMissing && object.record.Label == record.Label
+	if (record.Damage == protocol.CodeMissing || record.Damage == protocol.CodeCorrupt) && !o.lostCopies[key] && o.failedReadCounts[key] < 2 && !object.isPresumedMissing {
 		o.cluster.failRun("intact copy %+v is recorded as %s", record.Label.GetRef(), record.Damage)
 	}
 	object.record, object.exists = *record, true

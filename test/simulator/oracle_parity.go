@@ -196,7 +196,7 @@ func (o *oracle) checkPendingDerivation(pending *protocol.PendingTransfer) {
 			c.failRun("E4: rebuild %d of %s is pending after a delete, store or handoff", pending.ID, id)
 		case object.record.Damage == protocol.CodeUnrecovered:
 			c.failRun("E3: rebuild %d of the unrecovered record of %s is pending", pending.ID, id)
-		case !isKnown && object.record.Damage == protocol.CodeOK && !o.mayBeLost(object):
+		case !isKnown && (object.record.Damage == protocol.CodeOK || object.isPresumedMissing && state.ledger.GetRecovery().IsUnasked(object.record.GetHolder())) && !o.mayBeLost(object):
 			c.failRun("E1: %s is rebuilt, although peer %s has had an intact copy for only %s", id, object.record.GetHolder(), c.GetNow()-object.heldSince)
 		}
 		for other := range state.ledger.IterateTransfers() {

@@ -169,7 +169,7 @@ func (r *Run) planGeneration(g *groupRun, substitute protocol.PeerID) error {
 	g.LostWitnesses = append(g.LostWitnesses, g.poll.listVoters(func(voter protocol.Member) bool {
 		return !g.poll.isAlive(voter) && !slices.Contains(g.UnreachableWitnesses, voter.Peer) && !g.poll.isUntrusted(voter)
 	})...)
-	if err := r.checkWaitingVoters(g); err != nil || r.options.IsDryRun {
+	if err := cmp.Or(r.checkWaitingVoters(g), r.checkDecisiveWitnesses(g)); err != nil || r.options.IsDryRun {
 		return err
 	}
 	if supported := r.supportedFormats[g.plan.bootstrapMember]; supported < g.plan.format {
@@ -177,6 +177,17 @@ func (r *Run) planGeneration(g *groupRun, substitute protocol.PeerID) error {
 			g.plan.bootstrapMember, g.Group, supported, g.plan.format)
 	}
 	return cmp.Or(r.awaitUnreachableWitnesses(g), r.checkLostWritesAreAccepted(g))
+}
+
+// checkDecisiveWitnesses applies Options.AwaitsDecisiveWitnesses. An unreachable majority may still serve the group in a split.
+// Without any ledger, a generation that opens would lose the member keys, and so every document that only parity has.
+func (r *Run) checkDecisiveWitnesses(g *groupRun) error {
+	unreachable := g.poll.listVoters(func(voter protocol.Member) bool { return slices.Contains(g.UnreachableWitnesses, voter.Peer) })
+	if !r.options.AwaitsDecisiveWitnesses || len(unreachable) == 0 || len(g.poll.sources) > 0 && !g.poll.isMajority(len(unreachable)) {
+		return nil
+	}
+	return protocol.NewError(protocol.CodeUnreachable,
+		"the unreachable witnesses %v of group %d are its majority, or have its only ledger: have them switched on, or revoke those that are gone for good", unreachable, g.Group)
 }
 
 // checkLostWritesAreAccepted refuses to guess. The source replicas are the same whether the lost voters acknowledged further writes or were idle.

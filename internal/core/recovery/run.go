@@ -40,7 +40,10 @@ type Options struct {
 	// AcceptsLostWrites starts a generation although the lost voters may have acknowledged writes that no source replica knows.
 	AcceptsLostWrites bool
 	// AcceptsDecoded serves and rebuilds the unrecovered documents that parity can decode, although lost writes may have deleted or overwritten them.
+	// The consent lasts for the generation, so it covers the documents whose shards return later.
 	AcceptsDecoded bool
+	// AwaitsDecisiveWitnesses starts no generation, even with AcceptsStale, while the unreachable witnesses are a majority or have the only ledger.
+	AwaitsDecisiveWitnesses bool
 }
 
 // Report describes what one run did to one group, or for a dry run what it would start from.

@@ -177,6 +177,11 @@ func (p *parityPlanner) planWork() {
 	now, table := p.reactor.GetNow(), p.getStripes()
 	p.timer.Stop()
 	p.deriver.forgetOldFailures()
+	p.isPlanPending = false
+	if table.HasAcceptedUnrecovered() {
+		command := &protocol.RecordProgress{Generation: p.leader.GetLedger().GetApplied().GetGeneration(), AcceptsDecoded: true}
+		p.leader.ProposeCommand(p.getOwnCaller(), command, maxProposalCount, func(protocol.Message) { p.isPlanPending = true })
+	}
 	// The fill of a large stripe outlasts the timeout of a write, so its parity stays until the user has had time to repeat that write.
 	maps.DeleteFunc(p.blocked, func(_ protocol.StripeID, write blockedWrite) bool {
 		return now-write.refusedAt >= max(compactionEpochCount*p.getPacedEpoch(), protocol.GracePeriod)
@@ -184,7 +189,7 @@ func (p *parityPlanner) planWork() {
 	maps.DeleteFunc(p.wrong, func(id protocol.StripeID, _ bool) bool { return table.FindStripe(id) == nil })
 	group := repairplan.Group{MayCreateStripes: p.hasEnoughHolders(), CompactsStripes: p.isCompacting, Stripes: p.listStripes(p.isCompacting)}
 	p.plannedRevision, p.plannedAt, p.plannedCount = table.GetRevision(), now, table.GetStripeCount()+table.GetUnstripedCount()
-	p.isPlanPending, p.mayCreateStripes = false, group.MayCreateStripes
+	p.mayCreateStripes = group.MayCreateStripes
 	if group.MayCreateStripes {
 		group.Documents = p.listNewDocuments()
 	}
@@ -230,6 +235,9 @@ func (p *parityPlanner) describeStripe(stripe *stripes.Stripe) repairplan.Stripe
 			continue
 		}
 		member := repairplan.Member{Document: p.describeDocument(shard), State: state, IsPinned: shard.Handoff != 0, IsDeferred: p.deriver.isDeferred(jobKey{document: id})}
+		if state == repairplan.ShardLost && p.mayOfferCopies(member.Holder) {
+			member.IsPinned, p.isPlanPending = true, true // The answer of that peer does not change the stripes.
+		}
 		for newest := range table.IterateStripesOf(shard) {
 			member.HasSuccessor = newest != stripe
 			isReplaced = isReplaced && member.HasSuccessor && newest.IsEstablished
@@ -243,6 +251,13 @@ func (p *parityPlanner) describeStripe(stripe *stripes.Stripe) repairplan.Stripe
 	isAbandoned := !stripe.IsDecodable() && (stripe.AvailableMembers == stripe.Members || stripe.IsLost())
 	described.IsRemovable = table.IsRemovable(stripe) && (stripe.IsEstablished || isReplaced || isAbandoned)
 	return described
+}
+
+// mayOfferCopies reports whether a recovery still awaits a holder that is not lost. The consent to decode marks its
+// documents as missing, but a rebuild would leave a second copy of each on its disk.
+func (p *parityPlanner) mayOfferCopies(holder protocol.PeerID) bool {
+	mark, _ := p.getStripes().FindMissingHolder(holder)
+	return !mark.IsLost && p.leader.GetLedger().GetRecovery().IsUnasked(holder)
 }
 
 func (p *parityPlanner) describeDocument(source *records.Object) repairplan.Document {

@@ -71,6 +71,9 @@ func (r *reader) answerQuery(caller protocol.Caller, query protocol.Message, rep
 			if count := len(request.Subdirectories); count > protocol.MaxSubdirectoryCount {
 				return protocol.NewError(protocol.CodeInvalid, "the query names %d subdirectories, expected at most %d", count, protocol.MaxSubdirectoryCount)
 			}
+			if request.ListsUnreadable {
+				return r.listUnreadableRecords(request)
+			}
 			query := *request
 			query.ExcludedHolders = r.listExcludedHolders(caller, request.ExcludedHolders)
 			return r.leader.GetLedger().ListRecords(&query)
@@ -101,6 +104,20 @@ func (r *reader) listExcludedHolders(caller protocol.Caller, requested []protoco
 		return !r.table.Peers.IsAbsent(holder) && !r.table.Peers.IsRetired(holder)
 	}
 	return append(slices.DeleteFunc(slices.Sorted(maps.Keys(stored.CollectHolders())), isPresent), requested...)
+}
+
+func (r *reader) listUnreadableRecords(query *protocol.ListRecords) *protocol.RecordPage {
+	excluded := stripes.NewExclusion(query.ExcludedHolders)
+	return r.leader.GetLedger().ListUnreadableRecords(query.Start, func(holder protocol.PeerID) stripes.Availability {
+		switch {
+		case r.table.Peers.IsRetired(holder):
+			return stripes.Lost
+		case excluded[holder] || r.table.Peers.IsAbsent(holder):
+			return stripes.Missing
+		default:
+			return stripes.Available
+		}
+	})
 }
 
 func (r *reader) getGroupStatus(caller protocol.Caller, query *protocol.GetGroupStatus) *protocol.GroupStatus {

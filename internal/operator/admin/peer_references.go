@@ -29,39 +29,54 @@ func (a *Admin) ResolveRevokedAddresses(ctx context.Context, addresses []roster.
 	if err := a.synchronizeWithSample(ctx); err != nil {
 		return nil, err
 	}
-	matches, err := a.matchReferences(addresses)
+	return a.resolveRevokedReferences(ctx, addresses, isForced)
+}
+
+// resolveRevokedReferences is ResolveRevokedAddresses on the local directory. It also takes the IDs of peers, which may answer.
+func (a *Admin) resolveRevokedReferences(ctx context.Context, references []roster.PeerReference, isForced bool) ([]protocol.PeerID, error) {
+	matches, err := a.matchReferences(references)
 	if err != nil {
 		return nil, err
 	}
-	if index := slices.IndexFunc(matches, func(ids []protocol.PeerID) bool { return len(ids) > 1 }); index >= 0 {
-		return nil, protocol.NewError(protocol.CodeInvalid, "%s is the address of the peers %v, so nothing is revoked: list the intended ID instead", addresses[index], matches[index])
+	var addressed []protocol.PeerID
+	for index, ids := range matches {
+		if len(ids) > 1 {
+			return nil, protocol.NewError(protocol.CodeInvalid, "%s is the address of the peers %v, so nothing is revoked: list the intended ID instead", references[index], ids)
+		}
+		if isForced && references[index].Address != "" {
+			addressed = append(addressed, ids[0])
+		}
 	}
+	statuses, err := a.collectPeerStatuses(ctx, addressed)
 	ids := slices.Concat(matches...)
-	if !isForced {
-		return ids, nil
+	for index, id := range ids {
+		if statuses[id] != nil && references[index].Address != "" {
+			return nil, protocol.NewError(protocol.CodeInvalid, "peer %s is running at %s, so nothing is revoked: list its ID to give up its documents", id, references[index])
+		}
 	}
-	statuses, err := a.collectPeerStatuses(ctx, ids)
-	if index := slices.IndexFunc(ids, func(id protocol.PeerID) bool { return statuses[id] != nil }); index >= 0 {
-		return nil, protocol.NewError(protocol.CodeInvalid, "peer %s is running at %s, so nothing is revoked: list its ID to give up its documents", ids[index], addresses[index])
+	return sortIDs(ids), err
+}
+
+// indexPeersByAddress returns the peers that last had each canonical address.
+func (a *Admin) indexPeersByAddress() map[string][]protocol.PeerID {
+	idsByAddress := map[string][]protocol.PeerID{}
+	for _, peer := range a.ListKnownPeers() {
+		if address, _, err := roster.ParseAddress(peer.Address); err == nil {
+			idsByAddress[address] = append(idsByAddress[address], peer.ID)
+		}
 	}
-	return ids, err
+	return idsByAddress
 }
 
 // matchReferences returns the IDs of each reference.
 func (a *Admin) matchReferences(references []roster.PeerReference) ([][]protocol.PeerID, error) {
-	idsByAddress, isCurrentAddress := map[string][]protocol.PeerID{}, map[string]bool{}
-	for _, peer := range a.ListKnownPeers() {
-		if address, _, err := roster.ParseAddress(peer.Address); err == nil {
-			idsByAddress[address] = append(idsByAddress[address], peer.ID)
-			isCurrentAddress[address] = isCurrentAddress[address] || !peer.State.IsRetired()
-		}
-	}
+	idsByAddress := a.indexPeersByAddress()
 	matches := make([][]protocol.PeerID, len(references))
 	for index, reference := range references {
 		switch {
 		case a.getPeerRecord(reference.ID).ID != 0:
 			matches[index] = []protocol.PeerID{reference.ID}
-		case isCurrentAddress[reference.Address]:
+		case slices.ContainsFunc(idsByAddress[reference.Address], func(id protocol.PeerID) bool { return !a.isRetiredPeer(id) }):
 			matches[index] = idsByAddress[reference.Address]
 		default:
 			return nil, protocol.NewError(protocol.CodeInvalid, "%s is not a peer of the archive: 'custody peers' lists them", reference)

@@ -198,6 +198,22 @@ func (t *Table) IsDecodable(document *records.Object) bool {
 	return t.isDecodableWithout(document, nil)
 }
 
+// IsDecodableFrom reports whether a stripe of a document has enough other shards that isUsable accepts, whatever the marks of their holders.
+func (t *Table) IsDecodableFrom(document *records.Object, isUsable func(shard *records.Object) bool) bool {
+	for s := range t.IterateStripesOf(document) {
+		usableCount := 0
+		for shard := range t.IterateShards(s) {
+			if shard != document && isUsable(shard) {
+				usableCount++
+			}
+		}
+		if usableCount >= s.ColumnSlots.CountSlots() {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *Table) isDecodableWithout(document *records.Object, excluded Exclusion) bool {
 	for s := range t.IterateStripesOf(document) {
 		if members, rows := t.selectShards(s, excluded); s.hasEnoughShards(members&^(1<<document.Label.Object.GetSlot()), rows) {

@@ -16,6 +16,7 @@ import (
 // The new leader marks the missing holders again.
 func (t *Table) BeginGeneration() {
 	clear(t.missingHolders)
+	t.acceptsUnrecovered = false
 	for s := range t.IterateStripes(0) {
 		t.finishEncoding(s)
 		t.updateHealth(s)
@@ -137,9 +138,16 @@ func (t *Table) CountDecodableUnrecovered() (count int64) {
 // AcceptUnrecovered marks the decodable unrecovered documents as missing, so that they are decoded and rebuilt like any other.
 // It needs the administrator's consent. A digest proves the bytes, but not that they are current: the lost entries may have deleted such a document.
 func (t *Table) AcceptUnrecovered() {
+	t.acceptsUnrecovered = t.byID.Len() > 0 // A ledger without stripes may have a format that lacks the field.
 	for member := range t.iterateDecodableUnrecovered() {
 		t.records.SetDamage(t.records.FindObject(member.Label.Object), protocol.CodeMissing) // The lookup preserves the record for the snapshots that are being encoded.
 	}
+}
+
+// HasAcceptedUnrecovered reports whether shards have returned since AcceptUnrecovered, so that its repetition would make further documents readable.
+// That needs no new consent: more peers have been asked meanwhile, and the lost entries are the same.
+func (t *Table) HasAcceptedUnrecovered() bool {
+	return t.acceptsUnrecovered && t.CountDecodableUnrecovered() > 0
 }
 
 // MergeFormerHolders keeps the higher count of each holder, because the source replicas have counted the same rebuilds.

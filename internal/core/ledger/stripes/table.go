@@ -43,6 +43,8 @@ type Table struct {
 	rebuiltCount     uint64
 	derivedByteCount uint64
 	lastErasure      protocol.Position
+	// acceptsUnrecovered is the administrator's consent of E3, which lasts for this generation.
+	acceptsUnrecovered bool
 
 	// unstriped has one bit for each records.Index, which is set for a document that is in no stripe.
 	unstriped      []uint64
