@@ -226,7 +226,7 @@ func (b *BulkWriter) reportResults(ended *bulkBatch) {
 	var weight int64
 	for _, w := range ended.writes {
 		info, err := w.waitForResult(b.ctx)
-		w.object.body.closeFile()
+		w.object.releaseObject(info, err)
 		w.done(info, wrapError("put", w.object.name, err))
 		weight += w.weight
 	}

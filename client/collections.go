@@ -83,6 +83,7 @@ func (w *write) compareDeposit(ctx context.Context) {
 	}
 	record := Record{Info: w.info, Group: object.group, Holder: sealed.GetHolder(), TransferID: sealed.Label.Transfer, Damage: sealed.Damage}
 	record.Version = sealed.Label.Version
+	record.Link, _ = protocol.CutManifestLink(sealed.Attributes)
 	c.newRecordChecker(ctx, &record).CheckRecords([]*Record{&record})
 	if w.info, w.err = record.Info, nil; record.Damage != CodeOK {
 		w.err = protocol.NewError(record.Damage, "the document exists, and its copy cannot be confirmed: %s", record.Damage)

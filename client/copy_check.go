@@ -85,13 +85,17 @@ func (k *CopyChecker) recordLinkError(err error) {
 
 // CheckRecords completes the Damage of records from StatRecord or ListOptions.RecordsOnly. Damage stays CodeOK only
 // if the holder has decrypted the start of the copy, if enough holders of its shards have done so with theirs,
-// or if the document was replaced, deleted or repeatedly handed off meanwhile.
+// or if the document was replaced, deleted or repeatedly handed off meanwhile. That applies to each chunk of a large document too.
 func (k *CopyChecker) CheckRecords(records []*Record) {
 	for _, record := range records {
 		record.Damage, record.CopyDamage = cmp.Or(record.Damage, record.CopyDamage), CodeOK
+		if record.rangeErr != nil { // The chunks are checked again.
+			record.Damage, record.UnreadableRanges, record.rangeErr = CodeOK, nil, nil
+		}
 	}
 	k.checkRecords(records, maxCheckedHolderCount)
 	k.checkStripes(records)
+	k.checkLargeDocuments(records)
 }
 
 // askHolders sets the Damage of the records whose holder does not confirm the copy.
@@ -119,11 +123,20 @@ func (k *CopyChecker) checkRecords(records []*Record, holderCount int) {
 // FindLoss returns an error that satisfies IsLoss if the witnesses know that a document is lost. It asks no holder,
 // and returns nil if it cannot tell. Use it to find out whether a read that failed with CodeHolderUnreachable can ever succeed.
 func (c *Client) FindLoss(ctx context.Context, name string) (loss error) {
-	if record, err := c.StatRecord(ctx, name); err == nil && !record.isDecodable {
-		record.Damage = cmp.Or(record.Damage, c.newRecordChecker(ctx, &record).findHolderDamage(&record))
-		loss = record.CheckDamage()
+	if c.checkAccess(name) != nil {
+		return nil
 	}
-	return loss
+	return wrapError("check", name, c.findLoss(ctx, c.resolveName(name)))
+}
+
+func (c *Client) findLoss(ctx context.Context, object target) error {
+	sealed, err := c.fetchRecord(ctx, object)
+	if err != nil || sealed.IsDecodable {
+		return nil //nolint:nilerr // The caller reports its own failure.
+	}
+	record := c.describeCustody(object.name, sealed)
+	record.Damage = cmp.Or(record.Damage, c.newRecordChecker(ctx, &record).findHolderDamage(&record))
+	return record.describeDamage()
 }
 
 // findHolderDamage returns CodeHolderRevoked, or CodeOK also if it cannot tell. It must not run concurrently with CheckRecords.

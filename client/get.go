@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"io/fs"
@@ -46,6 +47,7 @@ type Reader struct {
 	plaintext io.Reader // Nil after Close.
 	readCount int64     // The bytes that Read has returned.
 	source    *sealedReader
+	chunks    *chunkReader // Nil unless the document is stored in chunks. It then supplies the plaintext.
 }
 
 // Get opens the version of a document that is current at some moment during the call.
@@ -62,7 +64,6 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 	if r.plaintext == nil {
 		return 0, wrapError("get", r.Name, classifyError(CodeInvalid, fs.ErrClosed, "Read was called after Close"))
 	}
-	r.source.startsNewCall = true
 	count, err := r.readPlaintext(buffer)
 	if err != nil && err != io.EOF { //nolint:errorlint // io.Reader returns io.EOF unwrapped.
 		err = wrapError("get", r.Name, err)
@@ -70,8 +71,40 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// readPlaintext requests a chunk that fails its authentication again, for as long as other peers may have it.
+// SkipEqualChunks resumes a download. It skips the chunks with which earlier begins, and returns their size,
+// which is 0 for a document without chunks. It must precede the first Read, and reads past the last equal chunk.
+func (r *Reader) SkipEqualChunks(earlier io.Reader) (skippedSize int64, err error) {
+	if r.chunks == nil {
+		return 0, nil
+	}
+	keys, buffer := r.source.client.keys.SelectByID(r.ObjectID), acquireCopyBuffer()
+	defer copyBuffers.Put(buffer)
+	for ; len(r.chunks.spans) > 0; r.chunks.spans = r.chunks.spans[1:] {
+		span := r.chunks.spans[0]
+		fingerprint, err := keys.ComputeFingerprint(&contextReader{r.chunks.ctx, io.LimitReader(earlier, span.Length)}, buffer[:])
+		if err != nil || fingerprint != span.Fingerprint {
+			return skippedSize, wrapError("get", r.Name, cmp.Or(r.source.client.checkActive(r.chunks.ctx), err))
+		}
+		skippedSize += span.Length
+	}
+	return skippedSize, nil
+}
+
+// Verify reads and authenticates the document instead of Read. It continues past the chunks that fail, so its RangeError names them all.
+func (r *Reader) Verify() error {
+	if r.chunks == nil || r.plaintext == nil {
+		_, err := r.WriteTo(io.Discard)
+		return err
+	}
+	return wrapError("get", r.Name, r.chunks.verifySpans())
+}
+
+// readPlaintext requests bytes that fail their authentication again, for as long as other peers may have them.
 func (r *Reader) readPlaintext(buffer []byte) (int, error) {
+	if r.chunks != nil {
+		return r.chunks.Read(buffer)
+	}
+	r.source.startsNewCall = true
 	for {
 		count, err := r.plaintext.Read(buffer)
 		r.readCount += int64(count)
@@ -88,7 +121,9 @@ func (r *Reader) readPlaintext(buffer []byte) (int, error) {
 }
 
 // HasDecoded reports whether the Reader has so far had to decode any bytes from parity, instead of getting them from the holder.
-func (r *Reader) HasDecoded() bool { return r.source.hasDecoded }
+func (r *Reader) HasDecoded() bool {
+	return r.source.hasDecoded || r.chunks != nil && r.chunks.hasDecoded
+}
 
 // WriteTo implements io.WriterTo, so that io.Copy allocates no buffer.
 func (r *Reader) WriteTo(destination io.Writer) (int64, error) { return copyPooled(destination, r) }
@@ -96,6 +131,9 @@ func (r *Reader) WriteTo(destination io.Writer) (int64, error) { return copyPool
 // Close releases the connection. It always returns nil.
 func (r *Reader) Close() error {
 	r.source.closeBody()
+	if r.chunks != nil {
+		_ = r.chunks.Close()
+	}
 	r.plaintext = nil
 	return nil
 }

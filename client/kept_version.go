@@ -27,8 +27,22 @@ func (c *Client) CopyKeptVersion(ctx context.Context, id ObjectID, version Versi
 	if err != nil {
 		return "", err
 	}
-	if _, err := io.Copy(destination, header.NewReader(body, 0, header.Attributes.Size)); err != nil {
+	if name, err = c.keys.SelectByID(id).OpenName(header.Name); err != nil {
 		return "", err
 	}
-	return c.keys.SelectByID(id).OpenName(header.Name)
+	plaintext := header.NewReader(body, 0, header.GetPlaintextSize())
+	if link := header.Attributes.Link; link.IsManifest() {
+		entries, err := header.ReadManifest(plaintext)
+		if err != nil {
+			return "", err
+		}
+		source := chunkSource{client: c, document: target{name, id, id.GetGroup(c.groupCount)}, upload: link.Upload}
+		chunks := newChunkReader(ctx, source, listSpans(entries, ByteRange{0, header.Attributes.Size}))
+		defer chunks.Close()
+		plaintext = chunks
+	}
+	if _, err := io.Copy(destination, plaintext); err != nil {
+		return "", err
+	}
+	return name, nil
 }

@@ -11,7 +11,9 @@ import (
 
 const (
 	// MaxDocumentSize is the largest document, in bytes.
-	MaxDocumentSize = protocol.MaxDocumentSize
+	MaxDocumentSize = protocol.MaxLargeDocumentSize
+	// MaxUnchunkedSize is the largest document that a finalized archive stores as one object, in bytes.
+	MaxUnchunkedSize = 64 << 20
 	// MaxBucketSize is the longest bucket name, in bytes.
 	MaxBucketSize = 63
 	// MaxKeySize is the longest part of a name after the bucket and its slash, in bytes.
@@ -31,7 +33,11 @@ func ValidateSize(name string, size int64) error {
 }
 
 func newTooLargeError(size int64) error {
-	return classifyError(CodeInvalid, ErrTooLarge, "size is at least %d bytes, expected at most %d (256 MiB)", size, MaxDocumentSize)
+	return classifyError(CodeInvalid, ErrTooLarge, "size is at least %d bytes, expected at most %d (64 GiB)", size, MaxDocumentSize)
+}
+
+func newUnchunkedSizeError(size int64) error {
+	return classifyError(CodeInvalid, ErrTooLarge, "size is at least %d bytes, expected at most %d (256 MiB) until the administrator has run 'custody upgrade finalize'", size, protocol.MaxDocumentSize)
 }
 
 // checkAccess returns the error of checkName, or CodeDenied if the profile has no keys for name.
@@ -69,6 +75,11 @@ type target struct {
 	name  string
 	id    ObjectID
 	group GroupID
+}
+
+// getChunk returns a chunk of the document t. It keeps the name, for messages and for the chunk's header.
+func (t target) getChunk(upload protocol.ChunkPrefix, index protocol.ChunkIndex) target {
+	return target{name: t.name, id: upload.GetChunkID(index), group: t.group}
 }
 
 func (c *Client) resolveName(name string) target {

@@ -133,10 +133,29 @@ func (r *sealedReader) openHeader(prefix []byte) (openedObject, error) {
 	return openedObject{header: header, prefix: prefix}, err
 }
 
-// newReader takes from source only the bytes that the prefix of opened lacks.
+// newReader reads the whole body of a manifest. It requests no chunk before the first Read.
 func newReader(source *sealedReader, opened openedObject, options GetOptions) (*Reader, error) {
-	header, prefixSize := opened.header, int64(len(opened.prefix))
+	header := opened.header
 	offset, length := options.clampRange(header.Attributes.Size)
+	if !header.Attributes.Link.IsManifest() {
+		return newBodyReader(source, opened, offset, length)
+	}
+	reader, err := newBodyReader(source, opened, 0, header.GetPlaintextSize())
+	if err != nil {
+		return nil, err
+	}
+	entries, err := header.ReadManifest(unwrappedReader{reader})
+	if err != nil {
+		return nil, err
+	}
+	chunks := chunkSource{client: source.client, document: source.object, version: source.version, upload: reader.Link.Upload, noWait: options.NoWait}
+	reader.Offset, reader.Length, reader.chunks = offset, length, newChunkReader(source.ctx, chunks, listSpans(entries, ByteRange{offset, length}))
+	return reader, nil
+}
+
+// newBodyReader takes from source only the bytes that the prefix of opened lacks.
+func newBodyReader(source *sealedReader, opened openedObject, offset, length int64) (*Reader, error) {
+	header, prefixSize := opened.header, int64(len(opened.prefix))
 	start, end := header.LocateRange(offset, length)
 	if err := source.selectRange(max(start, prefixSize), max(end, prefixSize)); err != nil {
 		return nil, err

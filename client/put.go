@@ -19,7 +19,16 @@ type PutOptions struct {
 	Metadata    map[string]string
 	Checksums   map[string]string
 
-	// Finalize runs after the body has ended and before anything is sent. It may verify Size and MD5,
+	// ExpectedSize is a hint, or zero. Above MaxDocumentSize it is refused at once, and above MaxUnchunkedSize it saves a temporary file.
+	ExpectedSize int64
+	// ResumeKey, such as the path of a file, makes a failed store of a large document keep its chunks. A later
+	// store with the same profile, name and key reads its whole body, and sends only the chunks that differ.
+	ResumeKey string
+	// UploadTimeout is the time, from 1 s to 24 hours, after which the archive removes the chunks of an interrupted store.
+	// The default is 24 hours with a ResumeKey, and otherwise 1 hour.
+	UploadTimeout time.Duration
+
+	// Finalize runs after the body has ended and before the document is replaced. It may verify Size and MD5,
 	// and may change the five fields above, as for a checksum in a trailer. An error stores nothing.
 	Finalize func(*Attributes) error
 
@@ -32,8 +41,8 @@ type PutOptions struct {
 // holder and recorded by a majority of its witnesses. The bucket exists from then on.
 // As in S3, name is the whole name even if it ends in a slash. Such a name denotes a directory, so its body should be empty.
 //
-// Put reads body to its end before it sends anything. If body fails or exceeds MaxDocumentSize,
-// nothing is stored, and the error wraps the cause. A body above 1 MiB is kept, encrypted, in a temporary file.
+// If body fails or exceeds MaxDocumentSize, the document is unchanged, and the error wraps the cause. A body above 1 MiB is kept,
+// encrypted, in a temporary file. One above MaxUnchunkedSize streams as chunks instead, which one commit publishes after the last.
 // Concurrent calls for one witness group share a transfer.
 //
 // A depositor cannot replace a document, and gets ErrDenied. If the document has
@@ -47,6 +56,11 @@ func (c *Client) Put(ctx context.Context, name string, body io.Reader, options P
 }
 
 func (c *Client) putObject(ctx context.Context, name string, body io.Reader, options *PutOptions) (Info, error) {
+	return c.storeObject(ctx, name, options, func() (*sealedObject, error) { return c.sealDocument(ctx, name, body, options) })
+}
+
+// storeObject runs sealObject unless the token was applied.
+func (c *Client) storeObject(ctx context.Context, name string, options *PutOptions, sealObject func() (*sealedObject, error)) (info Info, err error) {
 	token, err := lockToken(ctx, options.Token, name)
 	if err != nil {
 		return Info{}, err
@@ -55,11 +69,11 @@ func (c *Client) putObject(ctx context.Context, name string, body io.Reader, opt
 	if info, isApplied, err := c.resolveStore(ctx, token); isApplied || err != nil {
 		return info, err
 	}
-	object, err := c.sealDocument(ctx, name, body, options)
+	object, err := sealObject()
 	if err != nil {
 		return Info{}, err
 	}
-	defer object.body.closeFile()
+	defer func() { object.releaseObject(info, err) }()
 	object.item.Key = token.deriveKey(object.id, storeDomain)
 	started := c.newWrite(ctx, object, options)
 	token.store = started

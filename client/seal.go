@@ -26,6 +26,7 @@ type sealedObject struct {
 	header *sealing.Header
 	body   spool
 	item   protocol.StoreItem
+	upload *chunkedUpload // Not nil if the object is a manifest that owns its upload.
 	// hasDefaultTime is set unless the caller has chosen ModifiedAt.
 	hasDefaultTime bool
 }
@@ -34,10 +35,31 @@ func (o *sealedObject) newReader() io.Reader {
 	return io.MultiReader(bytes.NewReader(o.header.GetBytes()), o.body.newReader())
 }
 
-// sealDocument reads plaintext to its end. The caller must call closeFile on the body of the result.
+// releaseObject takes the result of the store.
+func (o *sealedObject) releaseObject(info Info, err error) {
+	o.body.closeFile()
+	if o.upload != nil {
+		o.upload.closeUpload(err == nil && info.Link.Upload == o.upload.command.Upload, err)
+	}
+}
+
+// bodySealer writes the body of object, and sets the attributes that follow from its contents. The result seals the header.
+type bodySealer func(object *sealedObject, attributes *Attributes) (*sealing.Writer, error)
+
+// sealDocument reads plaintext to its end, and stores its chunks if it is large. The caller must call releaseObject on the result.
 func (c *Client) sealDocument(ctx context.Context, name string, plaintext io.Reader, options *PutOptions) (*sealedObject, error) {
+	return c.buildObject(ctx, name, options, func(object *sealedObject, attributes *Attributes) (*sealing.Writer, error) {
+		return c.sealContents(ctx, object, attributes, &contextReader{ctx, plaintext}, options)
+	})
+}
+
+func (c *Client) buildObject(ctx context.Context, name string, options *PutOptions, sealBody bodySealer) (*sealedObject, error) {
 	object := &sealedObject{target: c.resolveName(name), body: spool{directory: c.options.SpoolDirectory}}
-	err := c.encryptDocument(object, &contextReader{ctx, plaintext}, options)
+	var attributes Attributes
+	writer, err := sealBody(object, &attributes)
+	if err == nil {
+		err = object.sealHeader(writer, attributes, options)
+	}
 	if err == nil {
 		err = object.buildItem(ctx, options.Precondition)
 	}
@@ -47,25 +69,82 @@ func (c *Client) sealDocument(ctx context.Context, name string, plaintext io.Rea
 		err = addContextError(ctx, newCancellationError(err))
 	}
 	if err != nil {
-		object.body.closeFile()
+		object.releaseObject(Info{}, err)
 		return nil, err
 	}
 	return object, nil
 }
 
-func (c *Client) encryptDocument(object *sealedObject, plaintext io.Reader, options *PutOptions) error {
-	attributes := Attributes{
-		CustomETag: options.CustomETag, ContentType: options.ContentType, Metadata: options.Metadata, Checksums: options.Checksums,
+// sealContents is a bodySealer. Unless options announce a large document, it spools the first bytes, and reads them again if more follow.
+func (c *Client) sealContents(ctx context.Context, object *sealedObject, attributes *Attributes, plaintext io.Reader, options *PutOptions) (*sealing.Writer, error) {
+	if options.ExpectedSize > MaxDocumentSize {
+		return nil, newTooLargeError(options.ExpectedSize)
 	}
 	writer := c.keys.SelectByName(object.name).NewWriter(&object.body)
-	_, copyErr := copyPooled(writer, plaintext)
-	finishErr := writer.Finish(&attributes)
+	var spooledSize int64
+	var copyErr error
+	if options.ExpectedSize <= MaxUnchunkedSize {
+		spooledSize, copyErr = copyPooled(writer, io.LimitReader(plaintext, MaxUnchunkedSize+1))
+	}
+	if copyErr == nil && max(spooledSize, options.ExpectedSize) > MaxUnchunkedSize {
+		var err error
+		switch object.upload, err = c.openUpload(ctx, object.target, options); {
+		case err != nil && !errors.Is(err, ErrNotFinalized):
+			return nil, err
+		case err != nil && options.ExpectedSize > protocol.MaxDocumentSize:
+			return nil, newUnchunkedSizeError(options.ExpectedSize)
+		case err != nil:
+			_, copyErr = copyPooled(writer, plaintext)
+		}
+	}
+	finishErr := writer.Finish(attributes)
 	if errors.Is(copyErr, sealing.ErrTooLarge) {
-		return newTooLargeError(attributes.Size)
+		return nil, newUnchunkedSizeError(attributes.Size)
 	}
-	if err := errors.Join(copyErr, finishErr); err != nil {
-		return newLocalError(err)
+	if err := errors.Join(copyErr, finishErr); err != nil || object.upload == nil {
+		return writer, newLocalError(err)
 	}
+	header, err := writer.SealHeader(object.id, object.name, attributes)
+	if err != nil {
+		return nil, err
+	}
+	spooled := object.body
+	defer spooled.closeFile()
+	object.body = spool{directory: spooled.directory}
+	return c.sealChunks(ctx, object, attributes, io.MultiReader(header.NewReader(spooled.newReader(), 0, spooledSize), plaintext), options)
+}
+
+// sealChunks is a bodySealer for an object with an upload.
+func (c *Client) sealChunks(ctx context.Context, object *sealedObject, attributes *Attributes, plaintext io.Reader, options *PutOptions) (*sealing.Writer, error) {
+	if err := c.checkPreconditionEarly(ctx, object.target, options); err != nil {
+		return nil, err
+	}
+	hasher := c.keys.SelectByID(object.id).NewContentHasher()
+	entries, err := object.upload.storeChunks(ctx, io.TeeReader(plaintext, hasher), options.OnSent)
+	if hasher.Finish(attributes); attributes.Size > MaxDocumentSize {
+		return nil, newTooLargeError(attributes.Size)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return object.upload.sealManifest(object, entries, attributes)
+}
+
+// checkPreconditionEarly saves the upload of a document whose commit would fail. With a token, the existing version may be that of this write.
+func (c *Client) checkPreconditionEarly(ctx context.Context, object target, options *PutOptions) error {
+	expected := options.Precondition.value
+	if expected.Condition == protocol.ConditionNone || options.Token != nil {
+		return nil
+	}
+	record, err := c.fetchRecord(ctx, object)
+	if err == nil && record.Label.Version != expected.Version || GetCode(err) == CodeNotFound && expected.Version != 0 {
+		return protocol.NewError(CodePreconditionFailed, "the current version is not the expected version %d, where 0 means absent", expected.Version)
+	}
+	return nil
+}
+
+func (o *sealedObject) sealHeader(writer *sealing.Writer, attributes Attributes, options *PutOptions) (err error) {
+	attributes.CustomETag, attributes.ContentType, attributes.Metadata, attributes.Checksums = options.CustomETag, options.ContentType, options.Metadata, options.Checksums
 	attributes.ModifiedAt = options.ModifiedAt
 	if attributes.ModifiedAt.IsZero() {
 		attributes.ModifiedAt = time.Now()
@@ -78,10 +157,9 @@ func (c *Client) encryptDocument(object *sealedObject, plaintext io.Reader, opti
 	}
 	// renewTime encodes the maps again, possibly after the caller has reused them.
 	attributes.Metadata, attributes.Checksums = maps.Clone(attributes.Metadata), maps.Clone(attributes.Checksums)
-	object.hasDefaultTime = options.ModifiedAt.IsZero() && attributes.ModifiedAt.Equal(defaultTime)
+	o.hasDefaultTime = options.ModifiedAt.IsZero() && attributes.ModifiedAt.Equal(defaultTime)
 	attributes.ModifiedAt = attributes.ModifiedAt.Truncate(time.Millisecond).UTC()
-	var err error
-	object.header, err = writer.SealHeader(object.id, object.name, &attributes)
+	o.header, err = writer.SealHeader(o.id, o.name, &attributes)
 	return err
 }
 

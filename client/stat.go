@@ -84,10 +84,17 @@ func (c *Client) statTarget(ctx context.Context, object target) (Record, error) 
 
 // openRecord decrypts the attributes of a record whose name is known.
 func (c *Client) openRecord(name string, record *protocol.Record) (Record, error) {
+	opened := c.describeCustody(name, record)
+	var err error
+	opened.Attributes, err = c.keys.SelectByID(opened.ObjectID).OpenAttributes(opened.ObjectID, record.Attributes)
+	return opened, err
+}
+
+// describeCustody is openRecord without the attributes.
+func (c *Client) describeCustody(name string, record *protocol.Record) Record {
 	label := record.Label
-	attributes, err := c.keys.SelectByID(label.Object).OpenAttributes(label.Object, record.Attributes)
 	opened := Record{
-		Info:       Info{Name: name, ObjectID: label.Object, Version: label.Version, Attributes: attributes},
+		Info:       Info{Name: name, ObjectID: label.Object, Version: label.Version},
 		Group:      label.Object.GetGroup(c.groupCount),
 		Epoch:      record.Epoch,
 		Holder:     record.GetHolder(),
@@ -101,5 +108,5 @@ func (c *Client) openRecord(name string, record *protocol.Record) (Record, error
 	if record.IsDecodable {
 		opened.markDecodable()
 	}
-	return opened, err
+	return opened
 }

@@ -49,8 +49,11 @@ type Record struct {
 	CopyDamage Code
 	// IsProtected means that parity lets this version outlive its holder.
 	IsProtected bool
+	// UnreadableRanges is empty unless Damage concerns only some chunks of a large document. Holder is that of its manifest.
+	UnreadableRanges []ByteRange
 
-	isDecodable bool // The group knows of enough shards. Their holders have not been asked.
+	rangeErr    error // Has the cause of UnreadableRanges.
+	isDecodable bool  // The group knows of enough shards. Their holders have not been asked.
 }
 
 // CodeHolderRevoked is the Damage of a document whose holder was revoked or has left.
@@ -62,26 +65,31 @@ func IsLoss(code Code) bool {
 }
 
 // CheckDamage returns an error whose code is Damage, or nil if that is CodeOK.
-func (r Record) CheckDamage() error {
+func (r Record) CheckDamage() error { return wrapError("check", r.Name, r.describeDamage()) }
+
+func (r Record) describeDamage() error {
+	if r.rangeErr != nil {
+		return r.rangeErr
+	}
 	var format string
 	switch r.Damage {
 	case CodeOK:
 		return nil
 	case CodeMissing:
-		format = "the document is lost: holder %s does not have its copy"
+		format = "the %[2]s is lost: holder %[1]s does not have its copy"
 	case CodeCorrupt:
-		format = "the document is lost: the copy on holder %s is corrupt"
+		format = "the %[2]s is lost: the copy on holder %[1]s is corrupt"
 	case CodeHolderRevoked:
-		format = "the document is lost: holder %s is revoked"
+		format = "the %[2]s is lost: holder %[1]s is revoked"
 	case CodeUnrecovered:
-		format = "the group was rebuilt and has not confirmed the copy on holder %s"
+		format = "the group was rebuilt and has not confirmed the copy on holder %[1]s"
 	default:
-		format = "holder %s has not confirmed its copy"
+		format = "holder %[1]s has not confirmed its copy"
 	}
 	if r.IsProtected && r.Damage != CodeUnrecovered {
 		format += ", and too few shards of its stripe are available to decode it"
 	}
-	return wrapError("check", r.Name, protocol.NewError(r.Damage, format, r.Holder))
+	return protocol.NewError(r.Damage, format, r.Holder, r.ObjectID.GetKind())
 }
 
 // markDecodable records that Damage concerns only the copy.

@@ -34,6 +34,9 @@ func (c *Client) newWrite(ctx context.Context, object *sealedObject, options *Pu
 		acceptsIdentical: c.session.GetSelf().Role == protocol.RoleDepositor && options.Precondition == Precondition{},
 	}
 	onSent, isRunning := options.OnSent, true
+	if object.header.Attributes.Link.IsManifest() { // Its chunks have reported their bytes.
+		onSent = nil
+	}
 	w.state = operation.NewWrite(object.item, &writeBody{ctx, object, onSent}, func() {
 		w.writeResult, isRunning = w.getResult(), false
 		close(w.ended)

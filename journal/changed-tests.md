@@ -378,3 +378,11 @@ A reader who wrote none of them judged the last three rows.
 |---|---|---|
 | The oracle's "intact copy is recorded as missing" | It permits that mark after `--accept-decoded`, on a holder that the recovery has not asked. E1's check now forbids a rebuild of such a copy. | No earlier test consented beside a sleeping holder; see [raid-command.md](raid-command.md). |
 | The simulated `MayLackGroupLabels` | It is true for a misread label in every shape, as in the real store. | [The model was wrong.](bugs/misread-label-and-former-holder.md) |
+
+## Documents above 64 MiB became chunks
+
+| Test | Change | Finding |
+|---|---|---|
+| `TestLargeDocumentStreamsInBoundedMemory` | It keeps its 256 MiB, which is no longer the largest size. The heap may reach 128 MB instead of 64. | **Weaker, by design:** eight chunks are in memory. The target is 256 MB. |
+| The refusals of oversized input in `clients` and `gateway` | They use the limit of 64 GiB. The Go call announces its size. | As strict for a known size. `TestContentHasherRefusesMoreThanTheLargestDocument` covers a stream. |
+| The case `killed` in `decoding_test.go`; `TestImportRepairsADocumentThatVerifyHasJustReportedAsLost` | 64 MiB instead of 256 and 200. | They act on the one holder of one object, and this is now the largest such object. |

@@ -19,7 +19,8 @@ func newGetCommand(app *application) *cobra.Command {
 		Use:   "get NAME FILE",
 		Short: "Read one document",
 		Long: `Write the latest version of NAME to FILE, or to stdout if FILE is -.
-FILE gets mode 0600, and is unchanged if the command fails. With stdout and --json, the report goes to stderr.`,
+FILE gets mode 0600, and is unchanged if the command fails. The same command resumes an interrupted download of a document above 64 MiB.
+With stdout and --json, the report goes to stderr.`,
 		Example: "  custody get letters/1921/june.pdf june.pdf",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -60,6 +60,9 @@ type byteProgress struct {
 
 func (p *byteProgress) getState() progressState {
 	size := p.size.Load()
+	if size == 0 { // That of a pipe is unknown until its end.
+		return progressState{label: units.Size(p.byteCount.Load()).String()}
+	}
 	byteCount := min(p.byteCount.Load(), size)
 	return progressState{byteCount, size, fmt.Sprintf("%s of %s", units.Size(byteCount), units.Size(size))}
 }

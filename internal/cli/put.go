@@ -26,7 +26,8 @@ func newPutCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "put NAME FILE",
 		Short: "Store one document",
-		Long: `Store FILE, or stdin if FILE is -, under NAME, which is bucket/key. A document may have up to 256 MiB.
+		Long: `Store FILE, or stdin if FILE is -, under NAME, which is bucket/key. A document may have up to 64 GiB.
+If the upload of a file above 64 MiB is interrupted, the same command resumes it within --upload-timeout.
 If NAME ends in / or /., the name of FILE is appended, as cp does.
 The command returns once the document is durable on its first holder and recorded by a majority of its witnesses.
 Parity protects it against the loss of that holder a little later; --wait-protected waits for that too.
@@ -38,8 +39,12 @@ It replaces the only copy of an existing document. Empty contents, as from a fai
 	contentType := command.Flags().String("content-type", "", "media `type` that S3 clients receive with the document")
 	isForced := command.Flags().Bool("force", false, "let empty contents replace a document that is not empty")
 	awaitsProtection := command.Flags().Bool("wait-protected", false, "return only once parity protects the document, and fail if it cannot")
+	uploadTimeout := command.Flags().Duration("upload-timeout", 0, "remove the chunks of an interrupted upload after this `duration`, from 1s to 24h (default 24h for a file, 1h for a pipe)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		options := client.PutOptions{Precondition: getPrecondition(), ContentType: *contentType}
+		options := client.PutOptions{Precondition: getPrecondition(), ContentType: *contentType, UploadTimeout: *uploadTimeout}
+		if timeout := *uploadTimeout; command.Flags().Changed("upload-timeout") && (timeout < protocol.MinUploadTimeout || timeout > protocol.MaxUploadTimeout) {
+			return newUsageError("--upload-timeout is %s, expected 1s to 24h", timeout)
+		}
 		return runPut(command.Context(), app, arguments[0], arguments[1], options, *isForced, *awaitsProtection)
 	}
 	return command
@@ -47,7 +52,7 @@ It replaces the only copy of an existing document. Empty contents, as from a fai
 
 func runPut(ctx context.Context, app *application, name, path string, options client.PutOptions, isForced, awaitsProtection bool) error {
 	name = appendFileName(name, path)
-	source, checkSource, err := app.openDocument(ctx, name, path)
+	source, checkSource, err := app.openDocument(ctx, name, path, &options)
 	if err != nil {
 		return err
 	}
@@ -64,6 +69,7 @@ func runPut(ctx context.Context, app *application, name, path string, options cl
 			storeDocument = func() (client.Info, error) { return app.storeEmptyDocument(ctx, archive, name, options) }
 		}
 		var progress byteProgress
+		progress.size.Store(options.ExpectedSize)
 		options.OnSent = progress.byteCount.Store
 		options.Finalize = func(attributes *client.Attributes) error {
 			progress.size.Store(attributes.Size)
@@ -144,11 +150,19 @@ func guardEmptyStore(ctx context.Context, archive *client.Client, name string, r
 }
 
 // openDocument refuses an oversized file before any byte is read. checkSource fails if the file has changed since.
-func (a *application) openDocument(ctx context.Context, name, path string) (source io.ReadCloser, checkSource func() error, err error) {
+// It sets the ExpectedSize and ResumeKey of options.
+func (a *application) openDocument(ctx context.Context, name, path string, options *client.PutOptions) (source io.ReadCloser, checkSource func() error, err error) {
+	newReader := func(file *os.File, status os.FileInfo) *fsutil.SnapshotReader {
+		reader := fsutil.NewSnapshotReader(file, status)
+		if options.ResumeKey = reader.DescribeSource(); options.ResumeKey != "" {
+			options.ExpectedSize = reader.Size()
+		}
+		return reader
+	}
 	if path == standardStream {
 		if file, isFile := a.stdin.(*os.File); isFile {
 			if status, err := file.Stat(); err == nil {
-				reader := fsutil.NewSnapshotReader(file, status)
+				reader := newReader(file, status)
 				return newInterruptibleReader(ctx, reader), reader.CheckSnapshot, nil
 			}
 		}
@@ -168,7 +182,7 @@ func (a *application) openDocument(ctx context.Context, name, path string) (sour
 	if err != nil {
 		return nil, nil, err
 	}
-	reader := fsutil.NewSnapshotReader(file, status)
+	reader := newReader(file, status)
 	return struct {
 		io.Reader
 		io.Closer

@@ -114,6 +114,9 @@ type recordReport struct {
 	Damage      string            `json:"damage,omitempty"`
 	CopyDamage  string            `json:"copy_damage,omitempty"` // Why reads decode the document.
 	IsProtected bool              `json:"is_protected"`
+	// The following fields describe a large document. Holder then has only its manifest.
+	ChunkCount       int                `json:"chunk_count,omitempty"`
+	UnreadableRanges []client.ByteRange `json:"unreadable_ranges,omitempty" table:"-"`
 }
 
 func newRecordReport(record client.Record) recordReport {
@@ -121,6 +124,7 @@ func newRecordReport(record client.Record) recordReport {
 		versionReport: newVersionReport(record.Info),
 		Epoch:         record.Epoch, Holder: record.Holder, TransferID: record.TransferID, HeldSince: record.HeldSince, Group: record.Group,
 		ModifiedAt: record.ModifiedAt, ETag: record.GetETag(), ContentType: record.ContentType, Metadata: record.Metadata, IsProtected: record.IsProtected,
+		ChunkCount: record.Link.ChunkCount, UnreadableRanges: record.UnreadableRanges,
 	}
 	if record.Damage != client.CodeOK {
 		report.Damage = record.Damage.String()

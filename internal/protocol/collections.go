@@ -154,15 +154,21 @@ const (
 
 // GetKeyGeneration returns the generation of sealed attributes, or 0 if they are not those of a collection.
 func GetKeyGeneration(attributes []byte) KeyGeneration {
-	if len(attributes) < ClearAttributesSize || attributes[0] != CollectionAttributesVersion {
+	if _, attributes = CutManifestLink(attributes); len(attributes) < ClearAttributesSize || attributes[0] != CollectionAttributesVersion {
 		return 0
 	}
 	return KeyGeneration(binary.BigEndian.Uint16(attributes[1:]))
 }
 
+// GetClearAttributes returns the start of sealed attributes that is not encrypted.
+func GetClearAttributes(attributes []byte) []byte {
+	_, rest := CutManifestLink(attributes)
+	return attributes[:len(attributes)-max(len(rest)-ClearAttributesSize, 0)]
+}
+
 // GetDepositTag returns the tag of sealed attributes, or nil if they are not those of a collection.
 func GetDepositTag(attributes []byte) []byte {
-	if GetKeyGeneration(attributes) == 0 {
+	if _, attributes = CutManifestLink(attributes); GetKeyGeneration(attributes) == 0 {
 		return nil
 	}
 	return attributes[ClearAttributesSize-DepositTagSize : ClearAttributesSize]

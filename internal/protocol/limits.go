@@ -3,7 +3,11 @@ package protocol
 import "time"
 
 const (
-	// MaxDocumentSize is the largest plaintext document, in bytes.
+	// MaxLargeDocumentSize is the largest plaintext of a manifest's chunks, in bytes.
+	MaxLargeDocumentSize = 64 << 30
+	// MaxChunkSize is the largest plaintext of one chunk, in bytes.
+	MaxChunkSize = 4 << 20
+	// MaxDocumentSize is the largest plaintext document in one object, in bytes.
 	MaxDocumentSize = 256 << 20
 	// MaxObjectSize is the largest sealed object, in bytes: a document plus sealing overhead.
 	MaxObjectSize = MaxDocumentSize + 1<<20

@@ -110,6 +110,12 @@ func authorizeScope(caller Caller, message Message) *Error {
 		checkObject(request.Object)
 	case *Delete:
 		checkObject(request.Object)
+	case *OpenUpload:
+		checkObject(request.Object)
+	case *EndUpload:
+		checkObject(request.Upload.GetChunkID(0))
+	case *ListChunks:
+		checkObject(request.Upload.GetChunkID(0))
 	case *ReadReplica:
 		visitObjects(request.Objects, func(id ObjectID) ObjectID { return id }, checkObject)
 	case *PrepareStore:
@@ -169,7 +175,7 @@ func RestrictReply(caller Caller, reply Message, groupCount int) {
 		reply.Events = slices.DeleteFunc(reply.Events, func(event Event) bool { return !scope.HasObject(event.Object) })
 	case *Record:
 		if caller.IsWriteOnly() { // It has the keys of names and attributes.
-			reply.Name, reply.Attributes = nil, reply.Attributes[:min(len(reply.Attributes), ClearAttributesSize)]
+			reply.Name, reply.Attributes = nil, GetClearAttributes(reply.Attributes)
 		}
 	}
 }

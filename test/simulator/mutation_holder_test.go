@@ -182,7 +182,7 @@ var holderMutations = []mutation{
 	},
 	{
 		name: "encoder prefers members to parity", file: "core/holder/derivation_sources.go", tests: "FillSpreadsNoWrongRow",
-		original: "cmp.Compare(rightID.GetKind(), leftID.GetKind())", replacement: "cmp.Compare(leftID.GetKind(), rightID.GetKind())",
+		original: "cmp.Compare(rightID.GetRotationKind(), leftID.GetRotationKind())", replacement: "cmp.Compare(leftID.GetRotationKind(), rightID.GetRotationKind())",
 	},
 	{
 		name: "fill continues after wrong parity", file: "core/holder/derivation_sources.go", tests: "FillSpreadsNoWrongRow",

@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -27,6 +26,8 @@ type Attributes struct {
 	ContentType string
 	Metadata    map[string]string // Defined by the user.
 	Checksums   map[string]string // Value by algorithm name. The values are stored, not verified.
+	// Link is zero unless the document is stored in chunks. It is authenticated, and not encrypted.
+	Link protocol.ManifestLink
 }
 
 // The range of ModifiedAt is that of RFC 3339. Any other stored time reads as the nearest limit, so that it breaks no listing.
@@ -51,11 +52,11 @@ func (k *Keys) SealAttributes(id protocol.ObjectID, attributes *Attributes) ([]b
 	if modifiedAt := attributes.ModifiedAt; modifiedAt.Before(minModifiedAt) || modifiedAt.After(maxModifiedAt) {
 		return nil, protocol.NewError(protocol.CodeInvalid, "ModifiedAt is in the year %d, expected 0 to 9999", modifiedAt.Year())
 	}
-	keys, prefix := k.getNewestGeneration(), []byte{k.formatVersion}
+	keys, prefix := k.getNewestGeneration(), append(attributes.Link.AppendTo(nil), k.formatVersion)
 	if k.formatVersion == collectionFormatVersion {
 		prefix = append(binary.BigEndian.AppendUint16(prefix, uint16(keys.generation)), k.ComputeDepositTag(id, attributes)...)
 	}
-	ciphertext := mustSucceed(keys.attributesCipher.EncryptDeterministically(encodeAttributes(attributes), id[:]))
+	ciphertext := mustSucceed(keys.attributesCipher.EncryptDeterministically(encodeAttributes(attributes), attributes.Link.AppendTo(id[:])))
 	if size := len(prefix) + len(ciphertext); size > protocol.MaxAttributesSize {
 		return nil, protocol.NewError(protocol.CodeInvalid,
 			"the attributes need %d bytes, expected at most %d: shorten the metadata", size, protocol.MaxAttributesSize)
@@ -75,6 +76,7 @@ func (k *Keys) ComputeDepositTag(id protocol.ObjectID, attributes *Attributes) [
 
 // CutKeyGeneration splits sealed attributes. It needs no key, so a witness can refuse a store under an outdated generation.
 func CutKeyGeneration(sealed []byte) (generation KeyGeneration, ciphertext []byte, isValid bool) {
+	_, sealed = protocol.CutManifestLink(sealed)
 	switch {
 	case len(sealed) >= 1 && sealed[0] == archiveFormatVersion:
 		return 0, sealed[1:], true
@@ -90,7 +92,8 @@ func (k *Keys) OpenAttributes(id protocol.ObjectID, sealed []byte) (Attributes, 
 	if err != nil {
 		return Attributes{}, err
 	}
-	encoded, err := keys.attributesCipher.DecryptDeterministically(ciphertext, id[:])
+	link, _ := protocol.CutManifestLink(sealed)
+	encoded, err := keys.attributesCipher.DecryptDeterministically(ciphertext, link.AppendTo(id[:]))
 	if err != nil {
 		return Attributes{}, newCorruptError("the attributes of object %s are damaged, or the profile has another sealing key", id)
 	}
@@ -98,6 +101,7 @@ func (k *Keys) OpenAttributes(id protocol.ObjectID, sealed []byte) (Attributes, 
 	if err != nil {
 		return Attributes{}, newCorruptError("the attributes of object %s: %v", id, err)
 	}
+	attributes.Link = link
 	return attributes, nil
 }
 
@@ -158,7 +162,7 @@ func decodeAttributes(encoded []byte) (Attributes, error) {
 			a.Checksums = addEntry(a.Checksums, key, value)
 		}
 	}
-	if decoder.isTruncated || size > math.MaxInt32 {
+	if decoder.isTruncated || size > protocol.MaxLargeDocumentSize {
 		return Attributes{}, errors.New("a field is truncated or out of range")
 	}
 	return a, nil

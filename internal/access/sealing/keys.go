@@ -15,6 +15,8 @@
 //
 //	sealed attributes   format version, key generation in 2 bytes, deposit tag in 8 bytes, then AES-SIV under that generation's key
 //	wrapped content key 1,168 bytes: HPKE to that generation's public key, so that a depositor can write and not read
+//
+// In both versions, a protocol.ManifestLink precedes the sealed attributes of a manifest. chunks.go describes its body.
 package sealing
 
 import (
@@ -130,6 +132,7 @@ func (k *Keys) findGeneration(id protocol.ObjectID, sealedAttributes []byte) (*g
 	if k.denial != nil {
 		return nil, nil, k.denial
 	}
+	_, sealedAttributes = protocol.CutManifestLink(sealedAttributes)
 	generation, ciphertext, isValid := CutKeyGeneration(sealedAttributes)
 	if !isValid || sealedAttributes[0] != k.formatVersion {
 		return nil, nil, newCorruptError("the attributes of object %s do not have format version %d", id, k.formatVersion)

@@ -24,7 +24,7 @@ func (h *Header) LocateRange(offset, length int64) (start, end int64) {
 		return headerSize, headerSize
 	}
 	chunkEnd := (offset + length + ChunkSize - 1) / ChunkSize * ChunkSize
-	return headerSize + GetBodySize(offset-offset%ChunkSize), headerSize + GetBodySize(min(chunkEnd, h.Attributes.Size))
+	return headerSize + GetBodySize(offset-offset%ChunkSize), headerSize + GetBodySize(min(chunkEnd, h.GetPlaintextSize()))
 }
 
 // NewReader returns a range of the plaintext. source supplies the bytes that LocateRange names.
@@ -35,7 +35,7 @@ func (h *Header) NewReader(source io.Reader, offset, length int64) io.Reader {
 		start, end := h.LocateRange(offset, length)
 		reader.skipCount = offset % ChunkSize
 		reader.decrypter = mustSucceed(sio.DecryptReader(io.LimitReader(source, end-start), newBodyConfig(h.contentKey, offset/ChunkSize)))
-		reader.endsDocument = offset+length == h.Attributes.Size
+		reader.endsDocument = offset+length == h.GetPlaintextSize()
 	}
 	return reader
 }

@@ -1,10 +1,6 @@
 package sealing
 
 import (
-	"crypto/md5"
-	"crypto/rand"
-	"errors"
-	"hash"
 	"io"
 
 	"github.com/minio/sio"
@@ -15,45 +11,31 @@ import (
 // Writer encrypts the body of one document. The header depends on the whole
 // plaintext, so it is produced last, and the caller places it before the body.
 type Writer struct {
-	keys        *Keys
-	contentKey  []byte
-	encrypter   io.WriteCloser
-	md5         hash.Hash
-	fingerprint hash.Hash
-	hasher      parallelHasher // Of md5 and fingerprint.
-	size        int64
+	keys       *Keys
+	contentKey []byte
+	encrypter  io.WriteCloser
+	hasher     *ContentHasher
 }
 
 // NewWriter returns a Writer that writes the encrypted body to destination. The caller must call Finish.
 func (k *Keys) NewWriter(destination io.Writer) *Writer {
-	contentKey := make([]byte, contentKeySize)
-	rand.Read(contentKey)
+	contentKey := generateKey()
 	// The wrapper hides any Close method of destination, which sio would call.
 	encrypter := mustSucceed(sio.EncryptWriter(struct{ io.Writer }{destination}, newBodyConfig(contentKey, 0)))
-	w := &Writer{keys: k, contentKey: contentKey, encrypter: encrypter, md5: md5.New(), fingerprint: k.contentHashes.acquireHash()}
-	w.hasher.hashes = [2]hash.Hash{w.md5, w.fingerprint}
-	return w
+	return &Writer{keys: k, contentKey: contentKey, encrypter: encrypter, hasher: k.NewContentHasher()}
 }
 
 // Write implements io.Writer. It fails with ErrTooLarge once the plaintext exceeds MaxDocumentSize.
 func (w *Writer) Write(plaintext []byte) (int, error) {
-	if w.size += int64(len(plaintext)); w.size > protocol.MaxDocumentSize {
+	if _, err := w.hasher.Write(plaintext); err != nil || w.hasher.size > protocol.MaxDocumentSize {
 		return 0, ErrTooLarge
 	}
-	w.hasher.addBytes(plaintext)
 	return w.encrypter.Write(plaintext)
 }
 
-// ErrTooLarge is returned by Writer.Write.
-var ErrTooLarge = errors.New("the document exceeds the size limit")
-
 // Finish ends the body, and sets the Size, MD5 and Fingerprint of attributes.
 func (w *Writer) Finish(attributes *Attributes) error {
-	attributes.Size = w.size
-	w.hasher.flushBytes()
-	w.md5.Sum(attributes.MD5[:0])
-	attributes.Fingerprint = Fingerprint(w.fingerprint.Sum(nil))
-	w.keys.contentHashes.releaseHash(w.fingerprint)
+	w.hasher.Finish(attributes)
 	return w.encrypter.Close()
 }
 
@@ -69,6 +51,14 @@ func (k *Keys) ComputeFingerprint(source io.Reader, buffer []byte) (Fingerprint,
 	// The wrapper hides any WriteTo method of source, which would allocate its own buffer.
 	_, err := io.CopyBuffer(mac, struct{ io.Reader }{source}, buffer)
 	return Fingerprint(mac.Sum(nil)), err
+}
+
+// ComputeBufferFingerprint is ComputeFingerprint for contents in memory.
+func (k *Keys) ComputeBufferFingerprint(contents []byte) Fingerprint {
+	mac := k.contentHashes.acquireHash()
+	defer k.contentHashes.releaseHash(mac)
+	mac.Write(contents)
+	return Fingerprint(mac.Sum(nil))
 }
 
 var bodyCipherSuites = []byte{sio.AES_GCM}

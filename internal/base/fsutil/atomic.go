@@ -62,6 +62,19 @@ func ReplaceFile(path string, mode fs.FileMode, writeContents func(io.Writer) er
 	return publishFile(path, mode, func(file *os.File) error { return writeContents(file) }, os.Rename)
 }
 
+// PublishFile durably renames an open file to path, which must be in the same directory.
+func PublishFile(file *os.File, path string) error {
+	preserveOwner(file, path)
+	err := file.Sync()
+	if err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return syncDirectoryIfPermitted(filepath.Dir(path))
+}
+
 // WriteHole is like WriteFile for size zero bytes. It needs no data block on a file system with sparse files.
 func WriteHole(path string, size int64, mode fs.FileMode) error {
 	return publishFile(path, mode, func(file *os.File) error { return file.Truncate(size) }, os.Rename)

@@ -22,3 +22,9 @@ func CreatePrivateDirectory(path string) error {
 	}
 	return nil
 }
+
+// IsOwnFile reports whether status is that of a regular file of this user that has no second name.
+func IsOwnFile(status os.FileInfo) bool {
+	details := status.Sys().(*syscall.Stat_t)
+	return status.Mode().IsRegular() && int(details.Uid) == os.Geteuid() && details.Nlink == 1
+}

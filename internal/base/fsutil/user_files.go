@@ -73,6 +73,14 @@ func (r *SnapshotReader) Read(buffer []byte) (int, error) {
 // Size returns the expected length of all reads of a regular file. A client.BulkWriter reserves 64 MiB for a body without this method.
 func (r *SnapshotReader) Size() int64 { return r.status.Size() - r.offset }
 
+// DescribeSource returns a text that is equal for each read of an unchanged regular file, and empty for any other file.
+func (r *SnapshotReader) DescribeSource() string {
+	if !r.status.Mode().IsRegular() {
+		return ""
+	}
+	return fmt.Sprint(r.status.Name(), r.offset, r.status.Size(), r.status.ModTime().UnixNano())
+}
+
 // CheckSnapshot is CheckUnmodified after the last Read. It also reads a regular file again,
 // because a write through a memory mapping, or within the resolution of the clock, changes no time.
 func (r *SnapshotReader) CheckSnapshot() error {

@@ -85,7 +85,7 @@ func (g *recordGather) requestPage(calls *round, index int, start protocol.Objec
 		}
 		// The client compares the route with its own knowledge. This peer knows every generation that has opened, unless it is revoked.
 		route := min(response.Route.Position, response.Applied)
-		if response.IsIsolated || route < g.Table.Routes.GetGroupConfig(group).Position || page.Incomplete || slices.ContainsFunc(page.Records, isUnusual) {
+		if response.IsIsolated || route < g.Table.Routes.GetGroupConfig(group).Position || page.Incomplete || slices.ContainsFunc(page.Records, g.isUnusual) {
 			return
 		}
 		g.Router.SuggestLeader(group, response.Leader)
@@ -101,8 +101,10 @@ func (g *recordGather) requestPage(calls *round, index int, start protocol.Objec
 	})
 }
 
-func isUnusual(record protocol.Record) bool {
-	return len(record.Name) == 0 || record.Damage != protocol.CodeOK
+// isUnusual reports whether the client must list the group itself. Only it can check the chunks of a manifest.
+func (g *recordGather) isUnusual(record protocol.Record) bool {
+	link, _ := protocol.CutManifestLink(record.Attributes)
+	return len(record.Name) == 0 || record.Damage != protocol.CodeOK || link.IsManifest() && g.query.ChecksCopies
 }
 
 func (g *recordGather) addPage(listing *groupListing, page *protocol.RecordPage) {

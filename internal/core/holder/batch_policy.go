@@ -319,7 +319,7 @@ func selectClass(b *batch, class protocol.BatchClass) (selected selection) {
 	}
 	for _, held := range b.copies {
 		id := held.label.Object
-		if held.phase == phaseCurrent && id.GetKind() == class.Kind && (class.Slots == 0 || class.Slots.HasSlot(id.GetSlot())) {
+		if held.phase == phaseCurrent && id.GetRotationKind() == class.Kind && (class.Slots == 0 || class.Slots.HasSlot(id.GetSlot())) {
 			selected.addCopy(held)
 		}
 	}

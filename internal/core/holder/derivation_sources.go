@@ -130,7 +130,7 @@ func chooseSources(shards []*sourceShard, count int) []*sourceShard {
 	}
 	slices.SortFunc(usable, func(left, right *sourceShard) int {
 		leftID, rightID := left.Label.Object, right.Label.Object
-		return cmp.Or(cmp.Compare(left.getCost(), right.getCost()), cmp.Compare(rightID.GetKind(), leftID.GetKind()), cmp.Compare(leftID.GetSlot(), rightID.GetSlot()))
+		return cmp.Or(cmp.Compare(left.getCost(), right.getCost()), cmp.Compare(rightID.GetRotationKind(), leftID.GetRotationKind()), cmp.Compare(leftID.GetSlot(), rightID.GetSlot()))
 	})
 	return usable[:count]
 }

@@ -65,7 +65,9 @@ func (r *reader) answerQuery(caller protocol.Caller, query protocol.Message, rep
 	case *protocol.ConfirmColumns:
 		r.answerConfirmed(reply, func() protocol.Message { return r.confirmColumns(caller.ID, request) })
 	case *protocol.ListChunks:
-		r.answerConfirmed(reply, func() protocol.Message { return selectReply(r.leader.GetLedger().GetUploads().ListChunks(request)) })
+		r.answerConfirmed(reply, func() protocol.Message {
+			return selectReply(r.leader.GetLedger().GetUploads().ListChunks(caller, request))
+		})
 	case *protocol.ListRecords:
 		r.answerConfirmed(reply, func() protocol.Message {
 			if count := len(request.Subdirectories); count > protocol.MaxSubdirectoryCount {

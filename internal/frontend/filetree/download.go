@@ -60,7 +60,7 @@ func DownloadFile(ctx context.Context, archive *client.Client, options DownloadO
 		}
 	}
 	info, err := readVersion(ctx, archive, options.Name, client.GetOptions{ViaPeer: options.ViaPeer, NoWait: options.NoWait}, func(reader *client.Reader) error {
-		return fsutil.ReplaceFile(path, fileMode, func(file io.Writer) error { return options.copyDocument(file, reader) })
+		return options.replaceFile(path, reader)
 	})
 	if written, statErr := os.Stat(path); err == nil && statErr == nil {
 		if warning := getModeWarning(path, written); warning != "" {
@@ -122,10 +122,7 @@ func (w *interruptibleWriter) Write(data []byte) (int, error) {
 }
 
 func (o DownloadOptions) copyDocument(destination io.Writer, reader *client.Reader) error {
-	if o.OnProgress != nil {
-		destination = &progressWriter{destination: destination, size: reader.Size, report: o.OnProgress}
-	}
-	_, err := reader.WriteTo(destination)
+	_, err := reader.WriteTo(newProgressWriter(destination, 0, reader.Size, o.OnProgress))
 	return err
 }
 
@@ -149,6 +146,14 @@ type progressWriter struct {
 	destination     io.Writer
 	byteCount, size int64
 	report          func(byteCount, size int64)
+}
+
+// newProgressWriter returns destination itself if report is nil.
+func newProgressWriter(destination io.Writer, byteCount, size int64, report func(byteCount, size int64)) io.Writer {
+	if report == nil {
+		return destination
+	}
+	return &progressWriter{destination, byteCount, size, report}
 }
 
 func (w *progressWriter) Write(data []byte) (int, error) {

@@ -316,7 +316,7 @@ func (j *exporter) queueDownload(ctx context.Context, record client.Record, path
 	temporaryPath := j.id.drawTemporaryPath(path)
 	var written writtenFile
 	j.reader.queueRead(ctx, record, func(reader *client.Reader) (err error) {
-		written, err = j.writeFile(temporaryPath, reader)
+		written, err = j.writeFile(temporaryPath, path, reader)
 		return err
 	}, func(ctx context.Context, info client.Info, err error) {
 		finish := func(err error) {
@@ -341,14 +341,12 @@ func (j *exporter) queueDownload(ctx context.Context, record client.Record, path
 
 type writtenFile struct{ isDurable, hasExactTime bool }
 
-func (j *exporter) writeFile(path string, reader *client.Reader) (written writtenFile, err error) {
-	file, err := j.createFile(path)
+func (j *exporter) writeFile(temporaryPath, path string, reader *client.Reader) (written writtenFile, err error) {
+	file, err := j.createDownload(temporaryPath, path, reader)
 	if err != nil {
 		return written, err
 	}
-	if _, err = reader.WriteTo(file); err == nil {
-		written.hasExactTime, err = j.setFileAttributes(file, path, getModificationTime(reader.Info))
-	}
+	written.hasExactTime, err = j.setFileAttributes(file, temporaryPath, getModificationTime(reader.Info))
 	if err == nil && !j.syncs.acceptsFile(file, reader.Size) {
 		written.isDurable, err = true, file.Sync()
 	}

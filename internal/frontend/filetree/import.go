@@ -290,6 +290,9 @@ func (j *importer) decideStore(ctx context.Context, item importItem, record *cli
 // queueStore gives the document the attributes of the one that it replaces, and then those of the tree. fileMetadata comes from the file itself.
 func (j *importer) queueStore(ctx context.Context, item importItem, record *client.Record, source io.Reader, fileMetadata map[string]string, checkSource func() error) {
 	options := client.PutOptions{Precondition: j.getPrecondition(record), Metadata: fileMetadata}
+	if file, isFile := source.(*fsutil.SnapshotReader); isFile {
+		options.ExpectedSize, options.ResumeKey = file.Size(), file.DescribeSource()
+	}
 	options.Finalize = func(attributes *client.Attributes) error {
 		isRepair := false
 		if record != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"iter"
 	"os"
@@ -96,10 +95,7 @@ func (j *verifier) readDocuments(ctx context.Context, bulk *bulkDownloader) erro
 		if j.Directory != "" {
 			j.addListedDocument(record.Info)
 		}
-		bulk.queueRead(ctx, record, func(reader *client.Reader) error {
-			_, err := reader.WriteTo(io.Discard)
-			return err
-		}, func(ctx context.Context, info client.Info, err error) {
+		bulk.queueRead(ctx, record, (*client.Reader).Verify, func(ctx context.Context, info client.Info, err error) {
 			_, relative := splitName(info.Name, j.Prefix)
 			if err != nil {
 				j.tracker.recordFailure(ctx, OutcomeUnreadable, info.Name, err)

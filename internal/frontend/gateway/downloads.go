@@ -18,6 +18,7 @@ import (
 
 const (
 	holdChunkSize = 256 << 10
+	maxHeldLength = 256 << 20
 	// overloadRetryDelay covers a read that its holder already or still counts while it is not in the downloadTable.
 	overloadRetryDelay = time.Second
 )
@@ -55,8 +56,12 @@ func (b *backend) startDownload(current *call, reader *client.Reader, deadline t
 
 func (d *download) holdContents(deadline time.Time) error {
 	var chunks []io.Reader
-	for d.heldSize < d.reader.Length && time.Now().Before(deadline) {
-		size := min(d.reader.Length-d.heldSize, holdChunkSize)
+	heldLength := d.reader.Length
+	if heldLength > maxHeldLength { // Its first bytes still decide the status of the response.
+		heldLength = holdChunkSize
+	}
+	for d.heldSize < heldLength && time.Now().Before(deadline) {
+		size := min(heldLength-d.heldSize, holdChunkSize)
 		if !d.backend.heldBytes.TryAcquire(size) {
 			break
 		}

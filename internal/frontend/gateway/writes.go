@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"custody/client"
+	"custody/internal/protocol"
 )
 
 const (
@@ -24,6 +25,7 @@ const (
 // PutObject reads the call's body directly, because the reader of gofakes3 stops before the trailer.
 func (b *backend) PutObject(ctx context.Context, _, _ string, headers map[string]string, _ io.Reader, _ int64) (gofakes3.PutObjectResult, error) {
 	current, options := getCall(ctx), newPutOptions(headers)
+	options.ExpectedSize = current.body.GetSize()
 	var digest [md5.Size]byte
 	options.Finalize = func(attributes *client.Attributes) error {
 		digest = attributes.MD5
@@ -49,6 +51,7 @@ func (b *backend) CopyObject(ctx context.Context, sourceBucket, sourceKey, _, _ 
 		current.replacedVersion = source.Version
 	}
 	options := newPutOptions(headers)
+	options.ExpectedSize = source.Size
 	// The copy has no parts, so a composite checksum does not describe it.
 	options.Checksums = maps.Clone(source.Checksums)
 	maps.DeleteFunc(options.Checksums, func(_, value string) bool { return isCompositeChecksum(value) })
@@ -97,10 +100,11 @@ type spooledReader struct {
 
 func (r *spooledReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
-	if !r.capacity.TryAcquire(int64(count)) {
+	spooledCount := min(int64(count), protocol.MaxDocumentSize-r.size) // Further bytes leave as chunks.
+	if !r.capacity.TryAcquire(spooledCount) {
 		return 0, gofakes3.ErrorMessagef(gofakes3.ErrSlowDown, "the stores in progress have %d bytes; retry later", int64(maxSpooledSize))
 	}
-	r.size += int64(count)
+	r.size += spooledCount
 	return count, err
 }
 

@@ -114,6 +114,12 @@ var accessRules = map[string]accessRule{
 
 	"PrepareDerivation": {}, "RemoveParity": {}, "MarkHolders": {}, "ClearFormerHolder": {}, "Derivation": {}, "ColumnHeader": {}, "ColumnGrants": {}, "ObjectStripes": {}, "Protection": {},
 
+	"OpenUpload":            {roles: storeRoles, path: groupPath},
+	"EndUpload":             {roles: storeRoles, path: groupPath},
+	"ListChunks":            {roles: readerRoles, path: groupPath},
+	"DiscardOrphanedChunks": {roles: administratorRole, path: groupPath},
+	"OpenedUpload":          {}, "CollectUploads": {},
+
 	"PrepareStore": {roles: storeRoles, path: groupPath},
 	"Delete":       {roles: writerRoles, path: groupPath},
 

@@ -66,7 +66,7 @@ func TestResearcherCommandsRefuseOversizedInputWithoutArchive(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "large")
 	testassert.RequireNoError(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, client.MaxDocumentSize+1)))
 	for expected, arguments := range map[string][]string{
-		"256 MiB":    {"put", "b/large", path},
+		"64 GiB":     {"put", "b/large", path},
 		"1025 bytes": {"put", "b/" + strings.Repeat("k", client.MaxKeySize+1), "-"},
 		"bucket/key": {"get", "no-key", "-"},
 	} {
@@ -76,13 +76,13 @@ func TestResearcherCommandsRefuseOversizedInputWithoutArchive(t *testing.T) {
 	}
 }
 
-func TestLargestDocumentStreamsInBoundedMemory(t *testing.T) {
+func TestLargeDocumentStreamsInBoundedMemory(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
 	const name = "large/document"
 	expected := sha256.New()
 	put := cluster.NewCommand("put", name, "-")
-	put.Stdin = io.TeeReader(harness.NewSeededReader(1, client.MaxDocumentSize), expected)
+	put.Stdin = io.TeeReader(harness.NewSeededReader(1, 256<<20), expected)
 	runInBoundedMemory(t, put)
 
 	path := filepath.Join(t.TempDir(), "output")
@@ -100,7 +100,7 @@ func TestLargestDocumentStreamsInBoundedMemory(t *testing.T) {
 // peak resident size of a child process includes that of the test before the exec.
 func runInBoundedMemory(t *testing.T, command *testcluster.Command) {
 	t.Helper()
-	const maxHeapMegabytes = 64
+	const maxHeapMegabytes = 128
 	command.Env = append(command.Environ(), "GODEBUG=gctrace=1")
 	stderr := command.WaitForOutput().ExpectExitCode(0).Stderr
 	for _, match := range regexp.MustCompile(`->(\d+)->`).FindAllStringSubmatch(stderr, -1) {

@@ -123,10 +123,7 @@ func TestReadContinuesWhenPeersFailDuringItsBody(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			// The document exceeds the buffers of the sockets, so each failure interrupts a body.
-			size := int64(64 << 20)
-			if name == "killed" {
-				size = client.MaxDocumentSize
-			}
+			const size = client.MaxUnchunkedSize
 			cluster, contents := testcluster.Start(t, harness.GetParityOptions()), harness.GenerateSeededBytes(1, size)
 			harness.StoreProtectedDocuments(t, cluster, testcluster.Documents{"films/large": contents})
 			reader := testassert.RequireValue(cluster.Client.Get(t.Context(), "films/large", client.GetOptions{}))

@@ -110,7 +110,7 @@ func TestClientStoresNothingAfterBadInput(t *testing.T) {
 	expectClientError(t, err, errDigest)
 	_, err = harness.PutText(t.Context(), archive, name, "x", client.PutOptions{ContentType: strings.Repeat("x", 9000)})
 	expectClientError(t, err, client.ErrInvalid)
-	_, err = archive.Put(t.Context(), name, harness.NewSeededReader(1, client.MaxDocumentSize+1), client.PutOptions{})
+	_, err = archive.Put(t.Context(), name, harness.NewSeededReader(1, client.MaxDocumentSize+1), client.PutOptions{ExpectedSize: client.MaxDocumentSize + 1})
 	expectClientError(t, err, client.ErrTooLarge)
 	for _, invalid := range []string{"", "bucket", "bucket/", "/key", "bucket/\xff", "bucket/" + strings.Repeat("k", client.MaxKeySize+1)} {
 		_, err = harness.PutText(t.Context(), archive, invalid, "x", client.PutOptions{})

@@ -172,7 +172,7 @@ func TestImportRepairsADocumentThatVerifyHasJustReportedAsLost(t *testing.T) {
 		t.Run(fmt.Sprintf("restart=%t", restartsHolder), func(t *testing.T) {
 			t.Parallel()
 			cluster, source := harness.StartSmallCluster(t, false), t.TempDir()
-			const size = 200 << 20
+			const size = client.MaxUnchunkedSize
 			harness.WriteFileTree(t, source, testcluster.Documents{"scan": make([]byte, size)})
 			cluster.RunCommand("import", source, "b").ExpectExitCode(0)
 			holder := cluster.GetHolder("b/scan")

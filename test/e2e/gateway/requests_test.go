@@ -60,7 +60,7 @@ func TestGatewayStoresNothingFromAnInvalidBody(t *testing.T) {
 			{strings.Replace(chunkedBody, "hello", "hellO", 1), getTrailerHeaders(5), "BadDigest"},
 			{"5\r\nhello\r\n", getTrailerHeaders(5), "IncompleteBody"},
 			{chunkedBody, getTrailerHeaders(0), "IncompleteBody"},
-			{chunkedBody, getTrailerHeaders(256<<20 + 1), "EntityTooLarge"},
+			{chunkedBody, getTrailerHeaders(64<<30 + 1), "EntityTooLarge"},
 			{"hello", []string{"X-Amz-Content-Sha256: " + strings.Repeat("0", 64)}, "XAmzContentSHA256Mismatch"},
 			{"hello", []string{"X-Amz-Checksum-Crc32: AAAAAA=="}, "BadDigest"},
 		} {

@@ -21,11 +21,12 @@ func (t *Table) DescribeProtection(source *records.Object, record *protocol.Reco
 }
 
 // ListChunks returns one page of the chunks of an upload, without the released ones.
-func (t *Table) ListChunks(query *protocol.ListChunks) (*protocol.RecordPage, *protocol.Error) {
+func (t *Table) ListChunks(caller protocol.Caller, query *protocol.ListChunks) (*protocol.RecordPage, *protocol.Error) {
 	if t.ledger.GetRecovery().IsClosed() {
 		return nil, t.ledger.NewClosedError()
 	}
-	page, size := &protocol.RecordPage{Incomplete: t.ledger.GetRecovery().MayLackRecords()}, 0
+	page, size, open := &protocol.RecordPage{}, 0, t.findUpload(query.Upload)
+	hidesAttributes := caller.IsWriteOnly() && (open == nil || open.Client != caller.ID)
 	for chunk := range t.ledger.Records.IterateChunks(query.Upload, query.Start) {
 		if size >= maxPageSize {
 			page.HasMore, page.Next = true, chunk.Label.Object
@@ -33,6 +34,9 @@ func (t *Table) ListChunks(query *protocol.ListChunks) (*protocol.RecordPage, *p
 		}
 		if !t.IsReleased(chunk.Label.Object) {
 			record := t.ledger.Records.BuildRecord(chunk)
+			if hidesAttributes {
+				record.Attributes = nil
+			}
 			t.ledger.Stripes.DescribeProtection(chunk, &record, nil)
 			page.Records, size = append(page.Records, record), size+record.Msgsize()
 		}

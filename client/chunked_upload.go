@@ -1,0 +1,287 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"custody/internal/access/sealing"
+	"custody/internal/base/concurrency"
+	"custody/internal/protocol"
+)
+
+const (
+	// defaultUploadTimeout outlasts an outage of the client's link. A resumable upload gets protocol.MaxUploadTimeout.
+	defaultUploadTimeout = time.Hour
+	renewalsPerTimeout   = 4
+	// endUploadTimeout is short, because it delays an interrupted command. The group ends the upload by itself later.
+	endUploadTimeout = 2 * time.Second
+	chunkRetryDelay  = 200 * time.Millisecond
+)
+
+// ErrNotFinalized is the case of ErrRefused in which the archive cannot store chunks yet.
+var ErrNotFinalized = errors.New("the administrator must run 'custody upgrade finalize'")
+
+// chunkedUpload stores the chunks of one version of a large document. Its methods are safe for concurrent use.
+type chunkedUpload struct {
+	client      *Client
+	document    target
+	command     protocol.OpenUpload
+	stopRenewal context.CancelFunc
+	nextIndex   atomic.Int64
+	storedCount atomic.Int64
+
+	mutex sync.Mutex
+	// resumed has the intact chunks of an earlier attempt that this one has not used yet. Each key has Index 0.
+	resumed map[sealing.ManifestEntry][]protocol.ChunkIndex
+}
+
+// openUpload requires a later call of closeUpload.
+func (c *Client) openUpload(ctx context.Context, document target, options *PutOptions) (*chunkedUpload, error) {
+	if !c.getSettings().HasParityFormat { // The witnesses may not know the command.
+		return nil, newNotFinalizedError()
+	}
+	u := &chunkedUpload{client: c, document: document}
+	u.command = protocol.OpenUpload{Object: document.id, IdleTimeout: cmp.Or(options.UploadTimeout, defaultUploadTimeout)}
+	if options.ResumeKey != "" {
+		digest := sha256.Sum256(c.keys.SelectByID(document.id).SealName(options.ResumeKey))
+		u.command.ResumeKey, u.command.IdleTimeout = protocol.RequestID(digest[:]), cmp.Or(options.UploadTimeout, protocol.MaxUploadTimeout)
+	}
+	if err := u.requestUpload(ctx); err != nil {
+		return nil, addContextError(ctx, err)
+	}
+	var renewalContext context.Context
+	renewalContext, u.stopRenewal = context.WithCancel(c.lifetime)
+	go u.renewUpload(renewalContext)
+	return u, nil
+}
+
+func newNotFinalizedError() error {
+	return classifyError(CodeIneligible, ErrNotFinalized, "the archive stores no chunks yet")
+}
+
+func (u *chunkedUpload) requestUpload(ctx context.Context) error {
+	c := u.client
+	for {
+		id := protocol.UploadID(rand.Uint32())
+		u.command.Upload = protocol.NewChunkID(u.document.id, c.groupCount, id, 0).GetChunkPrefix()
+		u.nextIndex.Store(int64(id % protocol.SlotCount)) // The first chunks of all documents must not have the same classes.
+		opened, err := callGroup[*protocol.OpenedUpload](ctx, c, u.document.group, new(u.command), c.options.Timeout)
+		switch code := GetCode(err); {
+		case code == CodeSuperseded: // The ID is in use.
+			continue
+		case code == CodeIneligible:
+			return newNotFinalizedError()
+		case err != nil || opened.Upload == u.command.Upload:
+			return err
+		}
+		u.command.Upload = opened.Upload
+		if err := u.findResumedChunks(ctx); err != nil || u.nextIndex.Load() <= protocol.MaxChunkCount/2 {
+			return err
+		}
+		if err := u.endUpload(ctx); err != nil { // Too few indexes are left for the largest document.
+			return err
+		}
+		u.resumed = nil
+	}
+}
+
+// findResumedChunks trusts no chunk that its holder or its stripe does not confirm, nor one under an outdated key.
+func (u *chunkedUpload) findResumedChunks(ctx context.Context) error {
+	c, keys := u.client, u.client.keys.SelectByID(u.document.id)
+	listed, err := c.listChunks(ctx, u.command.Upload)
+	if err != nil {
+		return err
+	}
+	var records []*Record
+	for index := range listed {
+		u.nextIndex.Store(int64(listed[index].Label.Object.GetChunkIndex()) + 1)
+		if record, err := c.openRecord(u.document.name, &listed[index]); err == nil && protocol.GetKeyGeneration(listed[index].Attributes) == keys.GetGeneration() {
+			records = append(records, &record)
+		}
+	}
+	c.NewCopyChecker(ctx).CheckRecords(records)
+	u.resumed = map[sealing.ManifestEntry][]protocol.ChunkIndex{}
+	for _, record := range records {
+		if contents := (sealing.ManifestEntry{Size: record.Size, Fingerprint: record.Fingerprint}); record.Damage == CodeOK {
+			u.resumed[contents] = append(u.resumed[contents], record.ObjectID.GetChunkIndex())
+		}
+	}
+	return nil
+}
+
+func (u *chunkedUpload) takeResumedChunk(contents sealing.ManifestEntry) (index protocol.ChunkIndex, isFound bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if indexes := u.resumed[contents]; len(indexes) > 0 {
+		u.resumed[contents] = indexes[1:]
+		return indexes[0], true
+	}
+	return 0, false
+}
+
+// renewUpload keeps the upload open while its body stalls.
+func (u *chunkedUpload) renewUpload(ctx context.Context) {
+	renewal := u.command
+	renewal.IsRenewal = true
+	for concurrency.SleepFor(ctx, renewal.IdleTimeout/renewalsPerTimeout) == nil {
+		// The next store reports an upload that has ended.
+		if _, err := callGroup[*protocol.OpenedUpload](ctx, u.client, u.document.group, new(renewal), u.client.options.Timeout); GetCode(err) == CodeMissing {
+			return
+		}
+	}
+}
+
+func (u *chunkedUpload) endUpload(ctx context.Context) error {
+	_, err := callGroup[*protocol.Done](ctx, u.client, u.document.group, &protocol.EndUpload{Upload: u.command.Upload}, u.client.options.Timeout)
+	return err
+}
+
+// closeUpload removes the chunks, unless the manifest may have published them, or a repetition may resume after err.
+func (u *chunkedUpload) closeUpload(isPublished bool, err error) {
+	u.stopRenewal()
+	code := GetCode(err)
+	isFinal := err == nil || code == CodePreconditionFailed || code == CodeDenied || code == CodeInvalid
+	if !isPublished && code != CodeOutcomeUnknown && (isFinal || u.command.ResumeKey == protocol.RequestID{}) {
+		ctx, cancel := context.WithTimeout(u.client.lifetime, endUploadTimeout)
+		defer cancel()
+		_ = u.endUpload(ctx) // The idle timeout has the same effect.
+	}
+}
+
+// storeChunks reads source to its end, and returns at least one chunk. onSent, unless nil, is that of PutOptions.
+func (u *chunkedUpload) storeChunks(ctx context.Context, source io.Reader, onSent func(int64)) ([]sealing.ManifestEntry, error) {
+	workers, workerContext := errgroup.WithContext(ctx)
+	quota, progress := newBufferQuota(), &uploadProgress{report: onSent}
+	source = &contextReader{workerContext, source}
+	var entries []*sealing.ManifestEntry
+	var readErr error
+	for readErr == nil {
+		var buffer *chunkBuffer
+		if buffer, readErr = quota.acquireBuffer(workerContext); readErr != nil {
+			break
+		}
+		entry := &sealing.ManifestEntry{}
+		entry.Size, readErr = fillBuffer(source, buffer.GetPlaintext())
+		if readErr != nil && (readErr != io.EOF || entry.Size == 0 && len(entries) > 0) { //nolint:errorlint // io.Reader returns io.EOF unwrapped.
+			buffer.releaseBuffer(true)
+			break
+		}
+		entries = append(entries, entry)
+		workers.Go(func() (err error) {
+			defer func() { buffer.releaseBuffer(err == nil) }()
+			return u.storeChunk(workerContext, buffer.ChunkBuffer, entry, progress.addChunk(entry.Size))
+		})
+	}
+	if readErr != io.EOF && workerContext.Err() == nil { //nolint:errorlint // As above.
+		workers.Go(func() error { return newLocalError(readErr) })
+	}
+	if err := cmp.Or(workers.Wait(), u.client.checkActive(ctx)); err != nil {
+		return nil, addContextError(ctx, err)
+	}
+	stored := make([]sealing.ManifestEntry, len(entries))
+	for index, entry := range entries {
+		stored[index] = *entry
+	}
+	return stored, nil
+}
+
+// fillBuffer is io.ReadFull, except that it does not confuse the end of source with an io.ErrUnexpectedEOF of source.
+func fillBuffer(source io.Reader, buffer []byte) (size int64, err error) {
+	for size < int64(len(buffer)) && err == nil {
+		var count int
+		count, err = source.Read(buffer[size:min(size+hashReadSize, int64(len(buffer)))])
+		size += int64(count)
+	}
+	return size, err
+}
+
+// hashReadSize lets the hashes of one read run beside the next.
+const hashReadSize = 1 << 20
+
+// storeChunk completes entry. After a failure it tries again under another index, for as long as other chunks make progress.
+// The commit of the manifest removes a chunk whose outcome has stayed unknown.
+func (u *chunkedUpload) storeChunk(ctx context.Context, buffer *sealing.ChunkBuffer, entry *sealing.ManifestEntry, onSent func(int64)) error {
+	c, keys := u.client, u.client.keys.SelectByID(u.document.id)
+	entry.Fingerprint = keys.ComputeBufferFingerprint(buffer.GetPlaintext()[:entry.Size])
+	if index, isFound := u.takeResumedChunk(*entry); isFound {
+		entry.Index = index
+		onSent(entry.Size)
+		return nil
+	}
+	writer, body := keys.EncryptChunk(buffer, entry.Size)
+	for {
+		index, storedCount := u.nextIndex.Add(1)-1, u.storedCount.Load()
+		if index >= protocol.MaxChunkCount {
+			return classifyError(CodeInvalid, ErrTooLarge, "the upload has used all its %d chunks, including repeated ones", protocol.MaxChunkCount)
+		}
+		entry.Index = protocol.ChunkIndex(index)
+		chunk := &sealedObject{target: u.document.getChunk(u.command.Upload, entry.Index), body: spool{memory: body}}
+		var err error
+		if chunk.header, err = writer.SealHeader(chunk.id, chunk.name, &Attributes{Size: entry.Size, Fingerprint: entry.Fingerprint}); err == nil {
+			err = c.storeChunkObject(ctx, chunk, onSent)
+		}
+		switch code := GetCode(err); {
+		case err == nil:
+			u.storedCount.Add(1)
+			return nil
+		case code == CodePreconditionFailed: // An earlier attempt of the upload has committed that index late.
+		case ctx.Err() == nil && u.storedCount.Load() > storedCount && code != CodeMissing && (code == CodeOutcomeUnknown || errors.Is(getErrorClass(err), ErrRefused)):
+		case code == CodeOutcomeUnknown: // That of the document is known.
+			return protocol.NewError(CodeUnreachable, "a chunk was not confirmed, so the document is unchanged: %v", err)
+		default:
+			return err
+		}
+	}
+}
+
+func (c *Client) storeChunkObject(ctx context.Context, chunk *sealedObject, onSent func(int64)) error {
+	if err := chunk.buildItem(ctx, Precondition{}); err != nil {
+		return newCancellationError(err)
+	}
+	chunk.item.Name = nil
+	started := c.newWrite(ctx, chunk, &PutOptions{OnSent: onSent})
+	started.acceptsIdentical = false
+	c.session.RunEvent(func() { c.operations.SubmitWrite(started.state) })
+	_, err := started.waitForResult(ctx)
+	return err
+}
+
+// sealManifest gives object the body of a manifest, and attributes its link. The result seals the header.
+func (u *chunkedUpload) sealManifest(object *sealedObject, entries []sealing.ManifestEntry, attributes *Attributes) (*sealing.Writer, error) {
+	attributes.Link = protocol.ManifestLink{Upload: u.command.Upload, ChunkCount: len(entries)}
+	for _, entry := range entries {
+		object.item.Chunks = append(object.item.Chunks, entry.Index)
+	}
+	slices.Sort(object.item.Chunks)
+	return u.client.keys.SelectByID(object.id).WriteManifest(&object.body, entries)
+}
+
+// uploadProgress adds up the latest attempts of all chunks.
+type uploadProgress struct {
+	report    func(byteCount int64) // Optional.
+	mutex     sync.Mutex
+	byteCount int64
+}
+
+// addChunk returns the PutOptions.OnSent of a chunk.
+func (p *uploadProgress) addChunk(size int64) func(int64) {
+	var countedSize int64
+	return func(sentSize int64) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		sentSize = min(sentSize, size)
+		if p.byteCount, countedSize = p.byteCount+sentSize-countedSize, sentSize; p.report != nil {
+			p.report(p.byteCount)
+		}
+	}
+}
