@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/internal/access/profile"
+	"custody/internal/frontend/gateway"
 	"custody/internal/frontend/webserver"
 	"custody/internal/operator/admin"
 	"custody/internal/operator/localarchive"
@@ -123,7 +124,7 @@ func runDev(ctx context.Context, app *application, options *devOptions) error {
 		defer adminConnection.closeSession()
 		token := rand.Text()
 		servers, serverContext := errgroup.WithContext(ctx)
-		servers.Go(func() error { return connection.serveGateway(serverContext, gatewayListener) })
+		servers.Go(func() error { return connection.serveGateway(serverContext, gatewayListener, gateway.Config{}) })
 		servers.Go(func() error { return adminConnection.serveDashboard(serverContext, dashboardListener, token) })
 		servers.Go(func() error {
 			return app.printLine(devInstructions, len(indexes), layout.GetLogDirectory(), formatDevEnvironment(layout),

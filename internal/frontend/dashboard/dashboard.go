@@ -11,13 +11,11 @@ import (
 	"iter"
 	"log/slog"
 	"net/http"
-	"strconv"
 
 	"custody/client"
 	"custody/internal/frontend/webpage"
 	"custody/internal/frontend/webserver"
 	"custody/internal/operator/admin"
-	"custody/internal/protocol"
 )
 
 //go:embed assets
@@ -91,24 +89,15 @@ func serveView[View any](surveys *poller, getView func(*http.Request, *snapshot)
 		if err == nil {
 			view, err = getView(request, latest)
 		}
-		if err != nil {
-			http.Error(response, err.Error(), getErrorStatus(err))
+		if errors.Is(err, errNoObjects) {
+			http.Error(response, err.Error(), http.StatusNotFound)
+			return
+		} else if err != nil {
+			http.Error(response, err.Error(), webpage.GetErrorStatus(err))
 			return
 		}
 		webpage.WriteJSON(response, view)
 	}
-}
-
-func getErrorStatus(err error) int {
-	switch {
-	case errors.Is(err, client.ErrNotFound), errors.Is(err, errNoObjects):
-		return http.StatusNotFound
-	case errors.Is(err, client.ErrInvalid):
-		return http.StatusBadRequest
-	case protocol.GetCode(err) == protocol.CodeDenied:
-		return http.StatusForbidden
-	}
-	return http.StatusServiceUnavailable
 }
 
 const pageRowCount = 6
@@ -127,14 +116,8 @@ func serveTable[Row any](surveys *poller, getRows func(*snapshot) []Row) http.Ha
 	})
 }
 
-// selectPage returns the existing page that is nearest to the parameter "page", because tables shrink.
 func selectPage[Row any](request *http.Request, latest *snapshot, rows []Row) page[Row] {
-	pageCount := (len(rows) + pageRowCount - 1) / pageRowCount
-	pageIndex, _ := strconv.Atoi(request.FormValue("page")) // An absent or malformed index selects the first page.
-	pageIndex = max(0, min(pageIndex, pageCount-1))
-	rows = rows[pageIndex*pageRowCount:]
-	return page[Row]{
-		Rows: append([]Row{}, rows[:min(pageRowCount, len(rows))]...), PageIndex: pageIndex, PageCount: pageCount,
-		IsPartial: latest.overview.Status.IsPartial,
-	}
+	selected := page[Row]{IsPartial: latest.overview.Status.IsPartial}
+	selected.Rows, selected.PageIndex, selected.PageCount = webpage.SelectPage(request, rows, pageRowCount)
+	return selected
 }

@@ -8,6 +8,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"slices"
 	"time"
@@ -50,6 +51,7 @@ type Config struct {
 	IsReadOnly bool         // Set for a reader's profile. Writes are then refused before their bodies are read.
 	HostNames  []string     // The gateway's own DNS names, apart from those in the listener's certificate.
 	Logger     *slog.Logger // Receives no names.
+	AccessLog  io.Writer    // If not nil, it receives one JSON line for each request, with names.
 }
 
 // backend implements the storage interfaces of gofakes3. Its methods
@@ -114,7 +116,7 @@ func Serve(ctx context.Context, listener *webserver.Listener, config Config) err
 		defer stopTuning()
 		go front.processors.adjustProcessors(tuningContext, setProcessorsLimited)
 	}
-	return listener.Serve(ctx, front, config.Logger)
+	return listener.Serve(ctx, newRouter(ctx, config, front), config.Logger)
 }
 
 // joinName returns the archive's name of an S3 object.

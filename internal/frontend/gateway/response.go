@@ -15,6 +15,7 @@ import (
 	"github.com/rclone/gofakes3"
 
 	"custody/client"
+	"custody/internal/frontend/webpage"
 )
 
 // encryptedOperations are those whose response states the encryption of the object.
@@ -58,6 +59,10 @@ func (w *responseWriter) correctHeader() {
 		return strings.HasPrefix(name, "Access-Control-") || isError && name == "Content-Encoding"
 	})
 	header.Set("Server", "custody")
+	if w.call.query.Has("X-Amz-Signature") { // A browser can open a presigned URL, in the origin of the reading page.
+		header.Set("Content-Security-Policy", webpage.GetDocumentPolicy(header.Get("Content-Type")))
+		header.Set("X-Content-Type-Options", "nosniff")
+	}
 	if !isError && slices.Contains(encryptedOperations, w.call.operation) {
 		header.Set(encryptionHeader, encryptionAlgorithm)
 	}

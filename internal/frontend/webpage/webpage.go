@@ -6,7 +6,6 @@ package webpage
 import (
 	"crypto/subtle"
 	"embed"
-	"encoding/json"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -46,6 +45,16 @@ func ProtectPage(next http.Handler) http.HandlerFunc {
 	}
 }
 
+// GetDocumentPolicy returns the Content-Security-Policy under which a stored document, whatever its type, runs no script and contacts no other site.
+// Some browsers show no PDF in a sandbox, and their viewers run apart from the page's origin.
+func GetDocumentPolicy(mediaType string) string {
+	const policy = "default-src 'none'; img-src 'self' data:; media-src 'self'; style-src 'unsafe-inline'; base-uri 'none'; form-action 'none'; frame-ancestors 'self'"
+	if mediaType == "application/pdf" {
+		return policy + "; object-src 'self'"
+	}
+	return policy + "; sandbox allow-same-origin allow-downloads"
+}
+
 // RequireLoopbackHost refuses a site whose DNS name has been pointed at loopback. It accepts any port, because a tunnel changes that.
 func RequireLoopbackHost(next http.Handler) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
@@ -70,20 +79,27 @@ func ValidateToken(token string) error {
 func RequireToken(getToken func() string, next http.Handler) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		token := getToken()
-		if ValidateToken(token) != nil || subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+token)) != 1 {
-			response.Header().Set("WWW-Authenticate", "Bearer")
-			http.Error(response, "the access token is missing or incorrect", http.StatusUnauthorized)
+		if ValidateToken(token) != nil || subtle.ConstantTimeCompare([]byte(GetToken(request)), []byte(token)) != 1 {
+			RefuseToken(response)
 			return
 		}
 		next.ServeHTTP(response, request)
 	}
 }
 
+// GetToken returns the bearer token of a request, or the empty string.
+func GetToken(request *http.Request) string {
+	if token, isBearer := strings.CutPrefix(request.Header.Get("Authorization"), "Bearer "); isBearer {
+		return token
+	}
+	return ""
+}
+
+// RefuseToken answers with status 401.
+func RefuseToken(response http.ResponseWriter) {
+	response.Header().Set("WWW-Authenticate", "Bearer")
+	http.Error(response, "the access token is missing or incorrect", http.StatusUnauthorized)
+}
+
 // FormatURL puts token in the fragment, which browsers send to no server.
 func FormatURL(baseURL, token string) string { return baseURL + "/#token=" + url.QueryEscape(token) }
-
-// WriteJSON answers with the JSON form of value.
-func WriteJSON(response http.ResponseWriter, value any) {
-	response.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(response).Encode(value) // A failure means that the browser has disconnected.
-}

@@ -1,4 +1,4 @@
 import { sendRequest } from "./shared/request.js";
-import { getToken } from "./token.js";
+import { getToken } from "./shared/session.js";
 
 export const fetchJSON = (path, parameters) => sendRequest(path, { parameters, token: getToken() });

@@ -2,8 +2,9 @@ import { getElement } from "./shared/dom.js";
 import { refreshHistory } from "./history.js";
 import { refreshOverview } from "./overview.js";
 import { repeatWhileVisible, RequestError, unauthorizedStatus } from "./shared/request.js";
+import { getToken } from "./shared/session.js";
 import { refreshTables } from "./tables.js";
-import { getToken, rejectToken } from "./token.js";
+import { rejectToken } from "./token.js";
 import { createUnknownVerdict, hasFigures, showFailure, showSurvey, silentServerVerdict } from "./verdict.js";
 
 const forbiddenStatus = 403;

@@ -1,19 +1,18 @@
 import { getElement, setText } from "./shared/dom.js";
-
-export const getToken = () => sessionStorage.getItem("token");
+import { getToken, removeToken, shareToken, storeToken } from "./shared/session.js";
 
 // saveToken refuses a token that cannot be sent in a header.
 function saveToken(token) {
   const isValid = /^[!-~]+$/.test(token);
   sessionStorage.removeItem("token-error");
-  if (isValid) sessionStorage.setItem("token", token);
+  if (isValid) storeToken(token);
   setText("token-error", isValid ? "" : "A token has only Latin letters, digits and punctuation. Check the keyboard layout.");
 }
 
 // rejectToken does nothing if another token has been entered since the request.
 export function rejectToken(token) {
   if (!token || token !== getToken()) return;
-  sessionStorage.removeItem("token");
+  removeToken();
   sessionStorage.setItem("token-error", "That token is incorrect. It changes at each start, unless --token-file is given.");
   showRejection();
 }
@@ -41,11 +40,4 @@ getElement("token-form").addEventListener("submit", (event) => {
 addEventListener("hashchange", readTokenFromURL);
 showRejection();
 readTokenFromURL();
-
-// A tab without a token gets it from the open tabs, so that the token need not outlast them in local storage.
-const tabs = new BroadcastChannel("token");
-tabs.onmessage = ({ data: offeredToken }) => {
-  if (!offeredToken && getToken()) tabs.postMessage(getToken());
-  else if (offeredToken && !getToken()) saveToken(offeredToken);
-};
-tabs.postMessage(getToken());
+shareToken(saveToken);

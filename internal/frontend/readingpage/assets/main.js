@@ -1,0 +1,87 @@
+import { showDocument } from "./document.js";
+import { createBreadcrumbs, formatRoute, getRoute } from "./links.js";
+import { prepareSearch, showListing } from "./listing.js";
+import { getElement, setText } from "./shared/dom.js";
+import { formatSentence } from "./shared/format.js";
+import { RequestError, sendRequest, unauthorizedStatus } from "./shared/request.js";
+import { getToken, removeToken, shareToken, storeToken } from "./shared/session.js";
+import { showStatus } from "./status.js";
+
+let navigation = new AbortController();
+
+const describeError = (error) => (error instanceof RequestError ? formatSentence(error.message) : "The gateway does not answer.");
+
+// clearView leaves nothing of the previous route, whose rows would otherwise stand below the new location or an error.
+function clearView() {
+  for (const id of ["listing", "document"]) getElement(id).hidden = true;
+  for (const id of ["rows", "attributes", "viewer"]) getElement(id).replaceChildren();
+  getElement("download").removeAttribute("href");
+}
+
+async function showRoute(isRefresh = false) {
+  navigation.abort();
+  const { signal } = (navigation = new AbortController());
+  const route = { folder: "", ...getRoute() };
+  const isSignedIn = Boolean(getToken());
+  clearView();
+  getElement("sign-in").hidden = isSignedIn;
+  getElement("sign-out").hidden = document.querySelector("main").hidden = !isSignedIn;
+  getElement("location").replaceChildren(...(isSignedIn ? createBreadcrumbs(route.document ?? route.folder) : []));
+  getElement("search").hidden = getElement("refresh").hidden = route.document !== undefined;
+  getElement("search-text").value = route.search ?? "";
+  showStatus("muted", "Loading.");
+  if (!isSignedIn) return;
+  if (document.activeElement === document.body || !document.activeElement.checkVisibility()) getElement("location").focus();
+  try {
+    await (route.document === undefined ? showListing(route, signal, isRefresh) : showDocument(route.document, signal));
+  } catch (error) {
+    if (signal.aborted) return;
+    clearView();
+    showStatus("critical", describeError(error));
+    if (error.status === unauthorizedStatus) endSession("Your session has ended.");
+  }
+}
+
+function beginSession(token) {
+  storeToken(token);
+  getElement("sign-in").reset();
+  showRoute();
+}
+
+function endSession(message) {
+  removeToken();
+  setText("sign-in-error", message);
+  showRoute();
+}
+
+getElement("sign-in").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  const body = new URLSearchParams([...new FormData(event.target)].map(([name, value]) => [name, value.trim()]));
+  try {
+    beginSession((await sendRequest("sign-in", { method: "POST", body })).token);
+  } catch (error) {
+    setText("sign-in-error", describeError(error));
+  }
+});
+
+getElement("sign-out").addEventListener("click", async () => {
+  const describeFailure = (error) => (error.status === unauthorizedStatus ? "" : "The gateway has not confirmed the sign-out, so other tabs may still be signed in.");
+  const message = await sendRequest("sign-out", { method: "POST", token: getToken() }).then(() => "", describeFailure);
+  history.replaceState(null, "", location.pathname);
+  endSession(message);
+});
+
+getElement("search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const search = getElement("search-text").value.trim();
+  const fragment = formatRoute({ folder: getRoute().folder ?? "", ...(search && { search }) });
+  if (fragment !== location.hash) history.pushState(null, "", fragment);
+  showRoute();
+});
+
+// The first character, and not the focus, starts the listing, because the Tab key also passes through the field.
+getElement("search-text").addEventListener("input", (event) => event.target.value.length === 1 && prepareSearch(getRoute().folder ?? ""));
+getElement("refresh").addEventListener("click", () => showRoute(true));
+addEventListener("hashchange", () => showRoute());
+shareToken(beginSession);
+showRoute();
