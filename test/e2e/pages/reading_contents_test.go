@@ -48,14 +48,14 @@ func TestReadingPageSendsOnlyCurrentBytesOfTheDocumentOfItsTicket(t *testing.T) 
 	for name, contents := range map[string]string{"box/a.txt": "0123456789", "box/b.txt": "other", "box/empty": "", "box/x/..": "dots", "box/slash/": "slash"} {
 		putDocument(t, cluster, name, contents, client.PutOptions{})
 	}
-	gateway := harness.StartGateway(t, cluster.GetClientProfilePath(), "--timeout", "5s")
+	gateway := harness.StartGateway(t, cluster.GetClientProfilePath())
 	session := startReadingSession(t, gateway)
 	for name, expected := range map[string]string{"box/empty": "", "box/x/..": "dots", "box/slash/": "slash"} {
 		session.sendRequest(session.getContentsURL(name), "").ExpectBody(t, expected)
 	}
 	address := session.getContentsURL("box/a.txt")
 	for byteRange, expected := range map[string]string{"bytes=2-4": "234", "bytes=7-": "789", "bytes=-2": "89", "bytes=8-99": "89"} {
-		if response := session.sendRequest(address, byteRange).ExpectResult(t, http.StatusPartialContent, ""); string(response.Body) != expected {
+		if response := session.sendRequest(address, byteRange).ExpectResult(t, http.StatusPartialContent, ""); response.Body != expected {
 			t.Errorf("%s has %q, expected %q", byteRange, response.Body, expected)
 		}
 	}
