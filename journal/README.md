@@ -119,6 +119,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Speed of S3, the commands and the Go package](interface-speed.md)
 - [Dashboard](dashboard.md)
 - [The volunteer's page](volunteer-page.md)
+- [The reading page](reading-page.md)
 - [Auditing a rotating archive](audit.md)
 - [Creating 12,000 founding peers](archive-creation.md)
 - [How `custody danger` reaches the peer](local-control.md)

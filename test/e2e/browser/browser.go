@@ -93,8 +93,8 @@ func (p *Page) ExpectNoSidewaysScrolling() {
 func (p *Page) PressByKeyboard(selector string) {
 	p.t.Helper()
 	const maxTabCount = 50
-	p.WaitForExpression(fmt.Sprintf("document.querySelector(%q)?.checkVisibility()", selector))
 	for range maxTabCount {
+		p.WaitForExpression(fmt.Sprintf("document.querySelector(%q)?.checkVisibility()", selector))
 		if Evaluate[bool](p, fmt.Sprintf("document.activeElement.matches(%q)", selector)) {
 			p.RunActions(chromedp.KeyEvent(kb.Enter))
 			return

@@ -5,6 +5,9 @@ import { sendRequest } from "./shared/request.js";
 import { getToken } from "./shared/session.js";
 import { showStatus } from "./status.js";
 
+// This exceeds the gateway's own timeout, whose error names the cause.
+const timeoutMilliseconds = 120000;
+
 // A failed element does not tell why, so explainFailure asks for the first byte.
 async function explainFailure(url, signal) {
   const response = await fetch(url, { headers: { Range: "bytes=0-0" } }).catch(() => null);
@@ -29,7 +32,7 @@ function createViewer(name, { viewer, url }, signal) {
 }
 
 export async function showDocument(name, signal) {
-  const description = await sendRequest("document", { parameters: { name }, token: getToken() });
+  const description = await sendRequest("document", { parameters: { name }, token: getToken(), timeoutMilliseconds });
   if (signal.aborted) return;
   const attributes = [
     ["Size", formatSize(description.size)],

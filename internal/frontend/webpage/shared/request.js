@@ -1,5 +1,3 @@
-const requestTimeoutMilliseconds = 15000;
-
 export const unauthorizedStatus = 401;
 
 export class RequestError extends Error {
@@ -10,12 +8,12 @@ export class RequestError extends Error {
 }
 
 // sendRequest returns the JSON reply. It throws a RequestError for a refusal, and another error if the server does not answer.
-export async function sendRequest(path, { token, method = "GET", parameters = {}, body }) {
+export async function sendRequest(path, { token, method = "GET", parameters = {}, body, timeoutMilliseconds = 15000 }) {
   const response = await fetch(`api/${path}?${new URLSearchParams(parameters)}`, {
     method,
     body,
     headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(requestTimeoutMilliseconds),
+    signal: AbortSignal.timeout(timeoutMilliseconds),
   });
   if (!response.ok) throw new RequestError(response.status, (await response.text()).trim());
   return response.json();
