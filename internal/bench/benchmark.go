@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"custody/internal/base/concurrency"
 	"custody/internal/bench/testbed"
 	"custody/internal/network/session"
+	"custody/internal/network/transport"
 	"custody/internal/operator/admin"
 )
 
@@ -57,6 +59,7 @@ func RunOnLocalArchive(ctx context.Context, archiveConfig testbed.Config, config
 	definition := scenarios[config.Scenario]
 	archiveConfig.UsesProxy = definition.limitsLinks || definition.cutsLinks && !archiveConfig.UsesPacketFilter
 	config.ExpectsFaults = config.ExpectsFaults || definition.expectsFaults
+	archiveConfig.Environment = append(slices.Clip(archiveConfig.Environment), config.Scenario.getEmulation().FormatVariable())
 	config.ReportProgress("starting %d peers in %s", archiveConfig.PeerCount, archiveConfig.Directory)
 	archive, err := testbed.Create(ctx, archiveConfig)
 	if err != nil {
@@ -118,7 +121,8 @@ func (b *benchmark) openClient(ctx context.Context) (opened *client.Client, clos
 	if err != nil {
 		return nil, nil, err
 	}
-	connection, err := session.OpenWithOptions(ctx, &user.Membership, session.Options{CacheDirectory: b.cacheDirectory})
+	options := session.Options{CacheDirectory: b.cacheDirectory, Transport: transport.Options{ReusePeriod: b.Scenario.getEmulation().GetReusePeriod()}}
+	connection, err := session.OpenWithOptions(ctx, &user.Membership, options)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -61,7 +61,7 @@ func NewReport(result *Result) *Report {
 			report.Ranges = append(report.Ranges, *summary)
 		}
 	}
-	report.Figures = slices.Concat(report.Figures, compareParityCost(report.Ranges))
+	report.Figures = slices.Concat(report.Figures, compareParityCost(report.Ranges), computeTransferCosts(report.Ranges))
 	return report
 }
 

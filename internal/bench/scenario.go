@@ -35,6 +35,8 @@ const (
 	ScenarioNight          ScenarioName = "night"
 	ScenarioParityCost     ScenarioName = "parity-cost"
 	ScenarioLonePuts       ScenarioName = "lone-puts"
+
+	ScenarioSparse ScenarioName = "sparse"
 )
 
 // recoveryTimeout bounds a wait for something that should take seconds.
@@ -64,6 +66,8 @@ var scenarios = map[ScenarioName]scenarioDefinition{
 	ScenarioNight:          {run: (*scenario).runNight, expectsFaults: true, readsUniformly: true},
 	ScenarioParityCost:     {run: (*scenario).runParityCost},
 	ScenarioLonePuts:       {run: (*scenario).runLonePuts},
+
+	ScenarioSparse: {run: (*scenario).runSparse, readsUniformly: true},
 }
 
 // ListScenarios returns the names in sorted order.
@@ -82,6 +86,8 @@ func (n ScenarioName) GetDefaultDuration(epoch time.Duration) time.Duration {
 		return max(6*epoch, 4*time.Minute)
 	case ScenarioParityCost:
 		return 6 * epoch // Every parity object moves once.
+	case ScenarioSparse:
+		return epoch
 	default:
 		return 30 * time.Second
 	}

@@ -42,6 +42,7 @@ Scenarios inject faults into a local archive after the warm-up:
   stale-holder     overwrites the objects of a peer that is cut off for --duration, and times their wipe
   parity-cost      compares --duration with parity and as long without
   lone-puts        stores one document at a time for --duration, and times the wait for its protection
+  sparse           gives 300 peers the batches and handshakes of 12,000 with real documents, and counts a transfer's costs
 
 --links puts each peer behind its own emulated router, at packet level, on Linux. It changes the defaults to 24 peers
 that each hand off 8.9 Mbit/s of lognormal documents at a 60 s epoch, and serve 0.25 reads a second:
@@ -141,6 +142,9 @@ func (o *benchOptions) completeConfig(app *application, flags *pflag.FlagSet) (e
 	if err := o.completeLinks(flags); err != nil {
 		return err
 	}
+	if config.Scenario == bench.ScenarioSparse {
+		o.applySparseDefaults(flags)
+	}
 	// The default depends on the epoch, which --links may have changed.
 	if !flags.Changed("duration") && config.Duration == 0 {
 		config.Duration = config.Scenario.GetDefaultDuration(o.archive.Epoch)
@@ -168,6 +172,16 @@ func (o *benchOptions) completeConfig(app *application, flags *pflag.FlagSet) (e
 		return errors.New("--shard, and --phases without load, need the --profile of an existing archive")
 	}
 	return config.Validate()
+}
+
+// applySparseDefaults gives each peer the rates of a volunteer. A holder has batches of few of the groups, as in a large archive.
+func (o *benchOptions) applySparseDefaults(flags *pflag.FlagSet) {
+	setDefault(flags, "peers", &o.archive.PeerCount, 300)
+	setDefault(flags, "groups", &o.archive.GroupCount, 128)
+	setDefault(flags, "epoch", &o.archive.Epoch, 90*time.Second)
+	o.applyVolunteerRates(flags)
+	setDefault(flags, "writes", &o.config.WriteRate, 0)                     // In so short an epoch, each would need a stripe of its own.
+	setDefault(flags, "interval", &o.config.SamplingPeriod, 15*time.Second) // Each sample costs every peer a request.
 }
 
 func runBench(ctx context.Context, app *application, options *benchOptions) error {

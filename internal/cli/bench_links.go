@@ -54,11 +54,8 @@ func (o *benchOptions) applyHomeDefaults(flags *pflag.FlagSet) {
 	setDefault(flags, "peers", &archive.PeerCount, homePeerCount)
 	setDefault(flags, "groups", &archive.GroupCount, max(archive.PeerCount/homePeersPerGroup, 1))
 	setDefault(flags, "epoch", &archive.Epoch, homeEpoch)
-	peerCount := float64(archive.PeerCount)
 	setDefault(flags, "sizes", &config.Dataset.Sizes, bench.SizesLognormal)
-	setDefault(flags, "objects", &config.Dataset.ObjectCount, int(peerCount*archive.Epoch.Seconds()*homeHandoffRate))
-	setDefault(flags, "reads", &config.ReadRate, peerCount*homeReadRate)
-	setDefault(flags, "writes", &config.WriteRate, peerCount*homeWriteRate)
+	o.applyVolunteerRates(flags)
 	setDefault(flags, "warmup", &config.Warmup, min(archive.Epoch, homeEpoch))
 	setDefault(flags, "interval", &config.SamplingPeriod, 3*time.Second)
 	if config.Scenario == "" {
@@ -67,6 +64,13 @@ func (o *benchOptions) applyHomeDefaults(flags *pflag.FlagSet) {
 	if o.homes.Profile == homenet.ProfileMixed {
 		setDefault(flags, "outbound-only", &o.homes.OutboundOnlyShare, 0.5)
 	}
+}
+
+func (o *benchOptions) applyVolunteerRates(flags *pflag.FlagSet) {
+	peerCount := float64(o.archive.PeerCount)
+	setDefault(flags, "objects", &o.config.Dataset.ObjectCount, int(peerCount*o.archive.Epoch.Seconds()*homeHandoffRate))
+	setDefault(flags, "reads", &o.config.ReadRate, peerCount*homeReadRate)
+	setDefault(flags, "writes", &o.config.WriteRate, peerCount*homeWriteRate)
 }
 
 func setDefault[Value any](flags *pflag.FlagSet, name string, variable *Value, value Value) {

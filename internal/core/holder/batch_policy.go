@@ -32,6 +32,8 @@ type batchPolicy struct {
 	inventory *Inventory
 	link      *bandwidth.Link
 
+	maxBatchSize int64 // See Config.
+
 	settings  directory.Settings // Those that the deadlines were computed for.
 	startedAt reactor.Instant
 	wasPaused bool
@@ -242,14 +244,18 @@ func (p *batchPolicy) getRemainingHoldDuration(b *batch) time.Duration {
 	}
 }
 
+func (p *batchPolicy) getBatchSize() int64 {
+	return min(p.link.GetBatchSize(), cmp.Or(p.maxBatchSize, math.MaxInt64))
+}
+
 // isMergeable reports whether two transfers of size bytes fit one handoff.
-func (p *batchPolicy) isMergeable(size int64) bool { return size <= p.link.GetBatchSize()/2 }
+func (p *batchPolicy) isMergeable(size int64) bool { return size <= p.getBatchSize()/2 }
 
 // isOversized reports whether a handoff of size bytes would stream much longer than any batch of small objects.
-func (p *batchPolicy) isOversized(size int64) bool { return size > 2*p.link.GetBatchSize() }
+func (p *batchPolicy) isOversized(size int64) bool { return size > 2*p.getBatchSize() }
 
 func (p *batchPolicy) getSizeLimit(head *batch) int64 {
-	return min(p.link.GetBatchSize(), cmp.Or(head.retry.sizeLimit, math.MaxInt64))
+	return min(p.getBatchSize(), cmp.Or(head.retry.sizeLimit, math.MaxInt64))
 }
 
 // chooseClass returns the class of the first current document of b, or else that of its first current copy.

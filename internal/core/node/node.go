@@ -45,6 +45,7 @@ type Config struct {
 	MeanUploadRate int64
 	UplinkEstimate bandwidth.Estimate
 	Uptime         membership.Uptime
+	MaxBatchSize   int64 // See holder.Config.
 }
 
 // Node is one peer. Its methods must run inside the driver of its Reactor.
@@ -86,6 +87,7 @@ func New(config Config) (*Node, error) {
 		Reactor: config.Reactor, Table: config.Table, Router: n.Router,
 		Health: membership.NewHealth(config.Reactor, config.Table, n.Gossip, config.Store, config.Streamer),
 		Store:  config.Store, Streamer: config.Streamer, MaxUploadRate: config.MaxUploadRate, UplinkEstimate: config.UplinkEstimate,
+		MaxBatchSize: config.MaxBatchSize,
 	}, config.Batches)
 	recovery.StartService(recovery.ServiceConfig{
 		Reactor: config.Reactor, Table: config.Table, Router: n.Router, Holder: n.Holder, Witness: n.Witness, Disk: config.RecoveryDisk,

@@ -23,6 +23,7 @@ type controlConnection struct {
 	*connection
 	startedAt     time.Time
 	lastTrafficAt time.Time // The last arrival or keepalive.
+	retainedAt    time.Time // The last call of RetainConnection.
 	// unansweredPingAt is the time of the first Ping call since the last arrival. Zero if there is none.
 	unansweredPingAt time.Time
 

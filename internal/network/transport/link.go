@@ -48,7 +48,8 @@ func (l *link) provesDirectPath() bool {
 func (e *Endpoint) Send(peer protocol.PeerID, envelope protocol.Envelope) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if l := e.getLinkLocked(peer); !l.provesDirectPath() && IsHandoffOffer(envelope.Body.Message) {
+	l := e.getLinkLocked(peer)
+	if l.applyReusePeriodLocked(envelope.Body.Message); !l.provesDirectPath() && IsHandoffOffer(envelope.Body.Message) {
 		e.queueOfferLocked(peer, l, envelope)
 	} else {
 		e.sendOnLinkLocked(peer, l, envelope)
@@ -59,7 +60,7 @@ func (e *Endpoint) Send(peer protocol.PeerID, envelope protocol.Envelope) {
 func (e *Endpoint) IsConnected(peer protocol.PeerID) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.links[peer] != nil && e.links[peer].current != nil
+	return e.links[peer] != nil && e.links[peer].current != nil && !e.links[peer].isStranger()
 }
 
 // RetainConnection implements reactor.Network. A Ping without a reply keeps the connection in the tables of routers.
@@ -73,6 +74,7 @@ func (e *Endpoint) RetainConnection(peer protocol.PeerID) {
 	}
 	c := l.current
 	c.lastUsed = time.Now()
+	c.retainedAt = c.lastUsed
 	if c.lastUsed.Sub(c.lastTrafficAt) >= retainedKeepAliveDelay {
 		c.lastTrafficAt = c.lastUsed
 		c.sendLocked(protocol.Envelope{Body: protocol.Payload{Message: &protocol.Ping{}}})

@@ -43,7 +43,7 @@ func (e *Endpoint) takeIdleConnection(peer protocol.PeerID, address string) *con
 	defer e.mutex.Unlock()
 	for pool := e.idlePools[peer]; len(pool) > 0; pool = e.idlePools[peer] {
 		c := pool[len(pool)-1]
-		if c.dialledAddress == address {
+		if c.dialledAddress == address && !c.exceedsReusePeriod() {
 			c.evict = nil
 			e.removeIdleLocked(c)
 			return c
