@@ -47,7 +47,7 @@ var holderMutations = []mutation{
 	},
 	{
 		name: "connections to witnesses expire", file: "core/holder/witness_links.go", tests: "HolderStaysConnected",
-		original: "s.router.RetainConnections(b.group.id)", replacement: "",
+		original: "s.router.RetainMajority(g.id)", replacement: "",
 	},
 	{
 		name: "commit before fsync", file: "core/holder/receive.go",

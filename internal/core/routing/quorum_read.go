@@ -20,8 +20,10 @@ const (
 	maxReadRoundCount = 4
 	// leaderFallbackDelay is the wait before a read also asks the leader, whom one reachable witness suffices to reach.
 	leaderFallbackDelay = time.Second
-	// After leaderReadCount reads through the leader, the handshakes with a majority cost less than further ones.
-	leaderReadCount = 4
+	// After leaderReadCount reads through the leader within leaderReadPeriod, the handshakes with a majority cost less than further ones.
+	// Rarer reads would find those connections expired.
+	leaderReadCount  = 4
+	leaderReadPeriod = time.Minute
 )
 
 // quorumRead is one call of ConfirmLocation.
@@ -39,8 +41,9 @@ type quorumReadQueue struct {
 	// unstarted reads wait for a new round: one that began before a read proves nothing to it. Each has a waiting caller.
 	unstarted  []*quorumRead
 	roundCount int
-	// unconnectedCount counts the reads that went to the leader for lack of connections.
+	// unconnectedCount counts the reads since unconnectedSince that went to the leader for lack of connections.
 	unconnectedCount int
+	unconnectedSince reactor.Instant
 }
 
 // ConfirmLocation passes to done a location that was current at some moment after this call, with its Generation, IsIsolated and RoutePosition.
@@ -64,6 +67,9 @@ func (r *Router) ConfirmLocation(object protocol.ObjectID, timeout time.Duration
 			r.enqueueRead(queue, read)
 		}
 	})
+	if now := r.reactor.GetNow(); now-queue.unconnectedSince > leaderReadPeriod {
+		queue.unconnectedCount, queue.unconnectedSince = 0, now
+	}
 	queue.unconnectedCount++
 	if queue.unconnectedCount%leaderReadCount == 0 && !r.groups[group].lacksLeader {
 		r.ConnectMajority(group)

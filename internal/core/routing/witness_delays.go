@@ -144,9 +144,9 @@ func (r *Router) rankVoters(group protocol.GroupID) []protocol.PeerID {
 	return voters
 }
 
-// RetainConnections keeps the open connections to a group's leader and its quickest majority from expiring.
-func (r *Router) RetainConnections(group protocol.GroupID) {
-	for _, peer := range append(r.listQuickestMajority(group), r.GetLeader(group)) {
+// RetainMajority keeps the open connections to a group's quickest majority from expiring.
+func (r *Router) RetainMajority(group protocol.GroupID) {
+	for _, peer := range r.listQuickestMajority(group) {
 		r.reactor.Network.RetainConnection(peer)
 	}
 }
