@@ -16,6 +16,9 @@ const stageSparse = "sparse"
 // emulatedEpoch is that of the archive whose batches ScenarioSparse emulates.
 const emulatedEpoch = 10 * time.Minute
 
+// transferDialCauses are the first messages of the connections that a handoff itself opens.
+var transferDialCauses = []string{"GetPlacementHints", "Offer", "PrepareHandoff", "data", "CheckTransfer", "Commit"}
+
 // getEmulation gives a batch of SizesSmall in ScenarioSparse as many documents as one of SizesLognormal has in emulatedEpoch.
 func (n ScenarioName) getEmulation() emulation.Sparse {
 	if n != ScenarioSparse {
@@ -38,17 +41,22 @@ func (s *scenario) runSparse(ctx context.Context) error {
 }
 
 // computeTransferCosts returns no figure unless ranges has the stage of ScenarioSparse.
-// It charges the transfers with everything that the peers do, reads and periodic work included.
+// It charges the transfers with everything that the peers do, reads and periodic work included, except in own_handshakes_per_transfer.
 func computeTransferCosts(ranges []Summary) []Figure {
 	for _, stage := range ranges {
 		if stage.Name != stageSparse {
 			continue
 		}
 		transferCount := stage.PeerUsage[usage.SentMessages].Causes["StreamHeader"]
+		handshakes, ownHandshakeCount := stage.PeerUsage[usage.Handshakes], 0.0
+		for _, cause := range transferDialCauses {
+			ownHandshakeCount += handshakes.Causes[cause]
+		}
 		return []Figure{
 			{"documents_per_transfer", computeRatio(stage.RawHandoffRate*stage.Seconds, transferCount*stage.PeerCount)},
 			{"cpu_milliseconds_per_transfer", computeRatio(10*stage.PeerCorePercent*stage.Seconds, transferCount)},
-			{"handshakes_per_transfer", computeRatio(stage.PeerUsage[usage.Handshakes].Total, transferCount)},
+			{"handshakes_per_transfer", computeRatio(handshakes.Total, transferCount)},
+			{"own_handshakes_per_transfer", computeRatio(ownHandshakeCount, transferCount)},
 			{"messages_per_transfer", computeRatio(stage.PeerUsage[usage.SentMessages].Total, transferCount)},
 			{"fsyncs_per_transfer", computeRatio(stage.PeerUsage[usage.Fsyncs].Total, transferCount)},
 		}

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"custody/internal/base/emulation"
 	"custody/internal/base/fsutil"
 	"custody/internal/base/version"
 	"custody/internal/core/bandwidth"
@@ -165,7 +166,7 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 	}
 	p.shaper = transport.NewShaper()
 	p.host = eventloop.NewHost(eventloop.HostConfig{
-		Identity: p.disk.Identity, Table: p.table, Logger: p.logger, Options: transport.Options{Shaper: p.shaper},
+		Identity: p.disk.Identity, Table: p.table, Logger: p.logger, Options: transport.Options{Shaper: p.shaper, ReusePeriod: emulation.ReadSparse().GetReusePeriod()},
 	})
 	p.host.Run(func() {
 		p.tableSaver = p.startTableSaver()
@@ -210,6 +211,7 @@ func (p *Peer) createNode(self protocol.PeerRecord, contents *diskContents) (*no
 		Streamer: streamer{p}, UplinkEstimate: p.savedEstimate, Uptime: p.disk.ReadUptime(),
 		MaxUploadRate:  chooseLowerRate(int64(p.config.Settings.MaxUpload), p.limitMonitor.limits.GetUploadCeiling()),
 		MeanUploadRate: p.limitMonitor.limits.GetMeanUploadRate(),
+		MaxBatchSize:   emulation.ReadSparse().MaxBatchSize,
 	}
 	created, err := node.New(config)
 	if err != nil {

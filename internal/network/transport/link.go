@@ -60,7 +60,7 @@ func (e *Endpoint) Send(peer protocol.PeerID, envelope protocol.Envelope) {
 func (e *Endpoint) IsConnected(peer protocol.PeerID) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.links[peer] != nil && e.links[peer].current != nil && !e.links[peer].isStranger()
+	return e.links[peer] != nil && e.links[peer].current != nil
 }
 
 // RetainConnection implements reactor.Network. A Ping without a reply keeps the connection in the tables of routers.
