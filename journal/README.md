@@ -92,6 +92,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Transport: MessagePack frames over TLS, with calls in the deterministic core](transport.md)
 - [Framing of objects on data connections](stream-framing.md)
 - [Connections and the cost of a transfer at 12,000 peers](connections.md)
+- [The transfer between strangers](sparse-transfers.md)
 - [Outbound-only peers](outbound-only-peers.md)
 - [Routers without hairpin NAT, and MTU black holes](home-routers.md)
 - [Directory and gossip](directory-gossip.md)
