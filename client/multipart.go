@@ -3,18 +3,21 @@ package client
 import (
 	"context"
 	"io"
+	"slices"
+	"sync"
 
 	"custody/internal/access/sealing"
 	"custody/internal/protocol"
 )
 
 // Upload stores a large document whose parts arrive in any order. The caller stores each with PutPart,
-// selects them in their final order with AppendPart, and calls Complete or Abort. Only PutPart is safe for concurrent use.
+// selects them in their final order with AppendParts, and calls Complete or Abort. Only PutPart and Abort are safe for concurrent use.
 type Upload struct {
 	chunks       *chunkedUpload
 	appended     []sealing.ManifestEntry
 	appendedSize int64
 	hasher       *sealing.ContentHasher // Of appended. Nil once contents is set.
+	closeOnce    sync.Once
 	contents     Attributes
 }
 
@@ -50,28 +53,44 @@ func (u *Upload) PutPart(ctx context.Context, body io.Reader) (part Part, err er
 	return part, wrapError("put", u.chunks.document.name, err)
 }
 
-// AppendPart makes part the next of the document. The hashes of a document need its bytes in order, so it
-// reads the part back, and also passes it to observer. After an error the document has no parts, as after ResetParts.
-func (u *Upload) AppendPart(ctx context.Context, part Part, observer io.Writer) error {
-	chunks := u.chunks
+// HasEqualContents compares keyed hashes.
+func (p Part) HasEqualContents(other Part) bool {
+	return slices.EqualFunc(p.entries, other.entries, func(left, right sealing.ManifestEntry) bool { return left.Fingerprint == right.Fingerprint })
+}
+
+// AppendParts makes parts the next of the document. The hashes of a document need its bytes in order, so it reads them back.
+// It passes them to observer, and calls onPartEnd after each. After an error the document has no parts, as after ResetParts.
+func (u *Upload) AppendParts(ctx context.Context, parts []Part, observer io.Writer, onPartEnd func()) error {
+	err := u.appendParts(ctx, parts, observer, onPartEnd)
+	if err != nil {
+		u.ResetParts()
+	}
+	return wrapError("put", u.chunks.document.name, err)
+}
+
+func (u *Upload) appendParts(ctx context.Context, parts []Part, observer io.Writer, onPartEnd func()) error {
 	if u.hasher == nil {
-		return wrapError("put", chunks.document.name, protocol.NewError(CodeInvalid, "AppendPart was called after Complete, expected ResetParts first"))
+		return protocol.NewError(CodeInvalid, "AppendParts was called after Complete, expected ResetParts first")
 	}
-	if size := u.appendedSize + part.Size; size > MaxDocumentSize {
-		u.ResetParts()
-		return wrapError("put", chunks.document.name, newTooLargeError(size))
+	added := ByteRange{Offset: u.appendedSize}
+	for _, part := range parts {
+		u.appended, added.Length = append(u.appended, part.entries...), added.Length+part.Size
 	}
-	reader := newChunkReader(ctx, chunkSource{client: chunks.client, document: chunks.document, upload: chunks.command.Upload}, listSpans(part.entries, ByteRange{0, part.Size}))
+	if u.appendedSize += added.Length; u.appendedSize > MaxDocumentSize {
+		return newTooLargeError(u.appendedSize)
+	}
+	reader := newChunkReader(ctx, chunkSource{client: u.chunks.client, document: u.chunks.document, upload: u.chunks.command.Upload}, listSpans(u.appended, added))
 	defer reader.Close()
-	if _, err := copyPooled(io.MultiWriter(u.hasher, observer), reader); err != nil {
-		u.ResetParts()
-		return wrapError("put", chunks.document.name, err)
+	for _, part := range parts {
+		if _, err := copyPooled(io.MultiWriter(u.hasher, observer), io.LimitReader(reader, part.Size)); err != nil {
+			return err
+		}
+		onPartEnd()
 	}
-	u.appended, u.appendedSize = append(u.appended, part.entries...), u.appendedSize+part.Size
 	return nil
 }
 
-// ResetParts undoes every AppendPart.
+// ResetParts undoes every AppendParts.
 func (u *Upload) ResetParts() {
 	u.appended, u.appendedSize, u.hasher = nil, 0, u.chunks.client.keys.SelectByID(u.chunks.document.id).NewContentHasher()
 }
@@ -93,10 +112,10 @@ func (u *Upload) Complete(ctx context.Context, options PutOptions) (Info, error)
 		})
 	})
 	if err == nil {
-		u.chunks.closeUpload(info.Link.Upload == u.chunks.command.Upload, nil)
+		u.closeOnce.Do(func() { u.chunks.closeUpload(info.Link.Upload == u.chunks.command.Upload, nil) })
 	}
 	return info, wrapError("put", document.name, err)
 }
 
 // Abort removes the parts, unless a Complete has been applied.
-func (u *Upload) Abort() { u.chunks.closeUpload(false, nil) }
+func (u *Upload) Abort() { u.closeOnce.Do(func() { u.chunks.closeUpload(false, nil) }) }

@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"encoding/hex"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -13,7 +14,6 @@ import (
 	"github.com/rclone/gofakes3"
 
 	"custody/client"
-	"custody/internal/frontend/gateway/payload"
 	"custody/internal/frontend/gateway/staging"
 )
 
@@ -107,33 +107,47 @@ func (b *backend) assembleUpload(ctx context.Context, id staging.UploadID) (clie
 	if err != nil {
 		return client.Info{}, err
 	}
-	options := newPutOptions(upload.Target.Metadata)
-	if options.Checksums, err = current.verifyPartChecksums(upload, parts); err != nil {
-		return client.Info{}, err
-	}
-	body, err := current.openVerifiedParts(upload, parts)
+	checksumName, err := current.findChecksumName(upload)
 	if err != nil {
 		return client.Info{}, err
 	}
-	options.CustomETag, options.Finalize = current.completion.computeETag(), recordChecksum(body)
+	options := newPutOptions(upload.Target.Metadata)
+	for _, part := range parts {
+		options.ExpectedSize += part.Size
+	}
+	if size := strconv.FormatInt(options.ExpectedSize, 10); current.objectSize != "" && current.objectSize != size {
+		return client.Info{}, gofakes3.ErrorMessagef(gofakes3.ErrInvalidRequest, "%s is %q, but the listed parts have %s bytes", objectSizeHeader, current.objectSize, size)
+	}
+	options.CustomETag, options.Finalize = current.completion.computeETag(), func(*client.Attributes) error { return nil }
 	current.replacedVersion, current.guarded.IsCopy = upload.GetReplacedVersion(), upload.HasForeignPart.Load()
-	return b.storeObject(ctx, body, options)
+	if !staging.HasChunks(parts) {
+		return b.storeStagedParts(ctx, upload, parts, newPartObserver(checksumName), options)
+	}
+	var info client.Info
+	err = upload.CompleteChunks(parts, checksumName, func(chunks *client.Upload, observer staging.Observer) (err error) {
+		if options.Checksums, err = current.verifyChecksums(upload, observer.(*partObserver)); err != nil {
+			return err
+		}
+		if err := b.guard.CheckCountedStore(ctx, &current.guarded, &observer.(*partObserver).zeros, &options); err != nil {
+			return err
+		}
+		info, err = b.commitObject(ctx, options, func(options client.PutOptions) (client.Info, error) { return chunks.Complete(ctx, options) })
+		return err
+	})
+	return info, err
 }
 
-// openVerifiedParts returns the contents of parts, checked against the size and the checksum that the call declares.
-func (c *call) openVerifiedParts(upload *staging.Upload, parts []staging.Part) (*payload.Reader, error) {
-	var size int64
-	for _, part := range parts {
-		size += part.Size
+func (b *backend) storeStagedParts(ctx context.Context, upload *staging.Upload, parts []staging.Part, observer *partObserver, options client.PutOptions) (info client.Info, err error) {
+	for index := 0; index < len(parts) && observer.checksumName != ""; index++ {
+		if _, err := io.Copy(observer, upload.OpenParts(parts[index:index+1])); err != nil {
+			return client.Info{}, err
+		}
+		observer.EndPart()
 	}
-	if c.objectSize != "" && c.objectSize != strconv.FormatInt(size, 10) {
-		return nil, gofakes3.ErrorMessagef(gofakes3.ErrInvalidRequest, "%s is %q, but the listed parts have %d bytes", objectSizeHeader, c.objectSize, size)
+	if options.Checksums, err = getCall(ctx).verifyChecksums(upload, observer); err != nil {
+		return client.Info{}, err
 	}
-	var checksum http.Header
-	if c.hasFullObjectChecksum || upload.Target.HasFullObjectChecksum {
-		checksum = c.objectChecksum
-	}
-	return payload.NewReader(checksum, upload.OpenParts(parts), size, "")
+	return b.storeObject(ctx, upload.OpenParts(parts), options)
 }
 
 // selectParts returns the staged parts that the document lists.

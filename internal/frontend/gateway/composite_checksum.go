@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"encoding/base64"
 	"fmt"
+	"hash"
 	"html"
-	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/rclone/gofakes3"
 
+	"custody/internal/frontend/gateway/compat"
 	"custody/internal/frontend/gateway/payload"
 	"custody/internal/frontend/gateway/staging"
 )
@@ -42,9 +44,7 @@ func (d *completionDocument) getPartChecksums() []http.Header {
 
 // findChecksumName returns the header name of the one algorithm that an upload uses, or "" if it uses none.
 func (c *call) findChecksumName(upload *staging.Upload) (found string, err error) {
-	if algorithm := upload.Target.ChecksumAlgorithm; algorithm != "" {
-		found = http.CanonicalHeaderKey(payload.ChecksumPrefix + algorithm)
-	}
+	found = upload.Target.ChecksumName
 	for _, checksums := range append([]http.Header{c.objectChecksum}, c.completion.getPartChecksums()...) {
 		for name := range checksums {
 			if found = cmp.Or(found, name); found != name {
@@ -52,40 +52,63 @@ func (c *call) findChecksumName(upload *staging.Upload) (found string, err error
 			}
 		}
 	}
-	return found, nil
+	if found != "" {
+		_, err = payload.NewChecksumHash(found)
+	}
+	return found, err
 }
 
-// verifyPartChecksums checks the listed checksum of each part and, unless the upload has a FULL_OBJECT
-// checksum, the composite one. It returns the checksum of the object as client.Attributes.Checksums, or nil.
-func (c *call) verifyPartChecksums(upload *staging.Upload, parts []staging.Part) (checksums map[string]string, err error) {
-	name, err := c.findChecksumName(upload)
+// partObserver computes what a completion checks. It implements staging.Observer.
+type partObserver struct {
+	zeros        compat.ZeroCounter
+	checksumName string
+	part, whole  hash.Hash // Nil without a supported checksumName.
+	partDigests  [][]byte
+}
+
+func newPartObserver(checksumName string) *partObserver {
+	observer := &partObserver{checksumName: checksumName}
+	// findChecksumName refuses an unsupported one.
+	observer.part, _ = payload.NewChecksumHash(checksumName)
+	observer.whole, _ = payload.NewChecksumHash(checksumName)
+	return observer
+}
+
+func (o *partObserver) Write(data []byte) (int, error) {
+	if o.part != nil {
+		o.part.Write(data)
+		o.whole.Write(data)
+	}
+	return o.zeros.Write(data)
+}
+
+func (o *partObserver) EndPart() {
+	if o.part != nil {
+		o.partDigests = append(o.partDigests, o.part.Sum(nil))
+		o.part.Reset()
+	}
+}
+
+// verifyChecksums checks the listed checksum of each part, and the FULL_OBJECT or else the composite one.
+// It returns the checksum of the object as client.Attributes.Checksums, or nil.
+func (c *call) verifyChecksums(upload *staging.Upload, observer *partObserver) (checksums map[string]string, err error) {
+	name := observer.checksumName
 	if name == "" {
-		return nil, err
+		return nil, nil
 	}
-	digest, err := payload.NewChecksumHash(name)
-	if err != nil {
-		return nil, err
-	}
-	var partDigests []byte
-	listedChecksums := c.completion.getPartChecksums()
-	for index := range parts {
-		if _, err := io.Copy(digest, upload.OpenParts(parts[index:index+1])); err != nil {
-			return nil, err
+	for index, listedChecksums := range c.completion.getPartChecksums() {
+		actual := base64.StdEncoding.EncodeToString(observer.partDigests[index])
+		if listed := listedChecksums.Get(name); listed != "" && listed != actual {
+			return nil, gofakes3.ErrorMessagef(gofakes3.ErrInvalidPart, "%s of part %d is %s, but the request lists %q", name, c.completion.Parts[index].PartNumber, actual, listed)
 		}
-		actual := base64.StdEncoding.EncodeToString(digest.Sum(nil))
-		if listed := listedChecksums[index].Get(name); listed != "" && listed != actual {
-			return nil, gofakes3.ErrorMessagef(gofakes3.ErrInvalidPart, "%s of part %d is %s, but the request lists %q", name, parts[index].Number, actual, listed)
-		}
-		partDigests = digest.Sum(partDigests)
-		digest.Reset()
 	}
 	if c.hasFullObjectChecksum || upload.Target.HasFullObjectChecksum {
-		_, err := io.Copy(digest, upload.OpenParts(parts))
-		return newStoredChecksums(name, base64.StdEncoding.EncodeToString(digest.Sum(nil))), err
+		return newStoredChecksums(name, base64.StdEncoding.EncodeToString(observer.whole.Sum(nil))), payload.VerifyChecksum(c.objectChecksum, observer.whole)
 	}
-	digest.Write(partDigests)
-	encoded := base64.StdEncoding.EncodeToString(digest.Sum(nil))
-	composite := fmt.Sprintf("%s-%d", encoded, len(parts))
+	defer observer.part.Reset()
+	observer.part.Write(slices.Concat(observer.partDigests...))
+	encoded := base64.StdEncoding.EncodeToString(observer.part.Sum(nil))
+	composite := fmt.Sprintf("%s-%d", encoded, len(observer.partDigests))
 	if declared := c.objectChecksum.Get(name); declared != "" && declared != composite && declared != encoded {
 		return nil, gofakes3.ErrorMessagef(gofakes3.ErrBadDigest, "%s is %q, but the composite checksum of the parts is %s", name, declared, composite)
 	}

@@ -100,6 +100,8 @@ func Serve(ctx context.Context, listener *webserver.Listener, config Config) err
 		_ = library.ForgetMultipartUpload(ctx, upload.Target.Bucket, upload.Target.Key, gofakes3.UploadID(upload.ID))
 	}
 	storage.uploads = staging.NewArea(staging.Config{
+		Client:         config.Client,
+		NewObserver:    func(checksumName string) staging.Observer { return newPartObserver(checksumName) },
 		MaxUploadCount: maxUploadCount,
 		MaxUploadSize:  client.MaxDocumentSize,
 		MaxTotalSize:   maxStagedSize,

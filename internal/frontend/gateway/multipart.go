@@ -13,6 +13,7 @@ import (
 	"github.com/rclone/gofakes3"
 
 	"custody/client"
+	"custody/internal/frontend/gateway/payload"
 	"custody/internal/frontend/gateway/staging"
 )
 
@@ -20,10 +21,11 @@ func (b *backend) CreateMultipartUpload(ctx context.Context, bucket, key string,
 	if err := client.ValidateName(joinName(bucket, key)); err != nil {
 		return "", getCall(ctx).convertError(err)
 	}
-	upload, err := b.uploads.CreateUpload(staging.Target{
-		Bucket: bucket, Key: key, Metadata: headers, HasFullObjectChecksum: getCall(ctx).hasFullObjectChecksum,
-		ChecksumAlgorithm: getCall(ctx).checksumAlgorithm,
-	})
+	target := staging.Target{Bucket: bucket, Key: key, Metadata: headers, HasFullObjectChecksum: getCall(ctx).hasFullObjectChecksum}
+	if algorithm := getCall(ctx).checksumAlgorithm; algorithm != "" {
+		target.ChecksumName = http.CanonicalHeaderKey(payload.ChecksumPrefix + algorithm)
+	}
+	upload, err := b.uploads.CreateUpload(target)
 	if err != nil {
 		return "", getCall(ctx).convertError(err)
 	}
@@ -43,8 +45,16 @@ func (b *backend) UploadPart(ctx context.Context, _, _ string, id gofakes3.Uploa
 		upload.HasForeignPart.Store(true)
 	}
 	// gofakes3 ends body after size bytes. Reading the rest of the request verifies its trailer.
-	part, err := upload.WritePart(number, size, io.MultiReader(body, current.body))
+	part, err := upload.WritePart(ctx, number, size, io.MultiReader(body, current.body, endSignal(current.response.startInterimResponses)))
 	return formatPartETag(part), current.convertError(err)
+}
+
+// endSignal is an empty reader that runs when the readers before it have ended.
+type endSignal func()
+
+func (s endSignal) Read([]byte) (int, error) {
+	s()
+	return 0, io.EOF
 }
 
 // findUpload returns the open upload that the path and the query of a call name.

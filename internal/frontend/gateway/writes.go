@@ -68,20 +68,28 @@ func (b *backend) CopyObject(ctx context.Context, sourceBucket, sourceKey, _, _ 
 	return gofakes3.CopyObjectResult{}, current.convertError(err)
 }
 
-// storeObject stores the call's object under the call's conditions and token.
+// storeObject stores body as the call's object.
 func (b *backend) storeObject(ctx context.Context, body io.Reader, options client.PutOptions) (info client.Info, err error) {
 	current := getCall(ctx)
-	name := current.getName()
 	if body, err = b.guard.CheckStore(ctx, &current.guarded, body, &options); err != nil {
-		return client.Info{}, err
-	}
-	if options.Precondition, err = b.resolveConditions(ctx, name, options.Metadata); err != nil {
 		return client.Info{}, err
 	}
 	spooled := &spooledReader{source: body, capacity: b.spoolBytes}
 	defer func() { b.spoolBytes.Release(spooled.size) }()
+	return b.commitObject(ctx, options, func(options client.PutOptions) (client.Info, error) {
+		return b.client.Put(ctx, current.getName(), spooled, options)
+	})
+}
+
+// commitObject adds the call's conditions and token to options, and passes them to putObject.
+func (b *backend) commitObject(ctx context.Context, options client.PutOptions, putObject func(client.PutOptions) (client.Info, error)) (info client.Info, err error) {
+	current := getCall(ctx)
+	name := current.getName()
+	if options.Precondition, err = b.resolveConditions(ctx, name, options.Metadata); err != nil {
+		return client.Info{}, err
+	}
 	options.Token = current.getToken()
-	info, err = b.client.Put(ctx, name, spooled, options)
+	info, err = putObject(options)
 	current.mayBeApplied = err == nil || errors.Is(err, client.ErrOutcomeUnknown)
 	if err == nil {
 		b.guard.RecordStore(&current.guarded, &info)

@@ -153,7 +153,7 @@ func storeInParts(t *testing.T, archive *client.Client, sizes ...int64) (content
 	for index, size := range sizes {
 		contents = append(contents, harness.GenerateSeededBytes(byte(index), size)...)
 		part := testassert.RequireValue(upload.PutPart(t.Context(), harness.NewSeededReader(byte(index), size)))
-		testassert.RequireNoError(t, upload.AppendPart(t.Context(), part, &appended))
+		testassert.RequireNoError(t, upload.AppendParts(t.Context(), []client.Part{part}, &appended, func() {}))
 	}
 	if info, err := upload.Complete(t.Context(), client.PutOptions{}); err != nil || info.MD5 != md5.Sum(contents) || !bytes.Equal(appended.Bytes(), contents) {
 		t.Fatalf("the upload has the MD5 %x and error %v, expected that of its parts", info.MD5, err)

@@ -87,17 +87,23 @@ func (g *S3Gateway) RunTool(environment []string, path string, arguments ...stri
 	return stdout
 }
 
-// TryTool runs an S3 client and returns its standard output. The client inherits only PATH, so
+// NewToolCommand returns an S3 client that has not started. It inherits only PATH, so
 // it finds none of the user's credentials, endpoints or proxies, and it queries no metadata service.
-func (g *S3Gateway) TryTool(environment []string, path string, arguments ...string) (string, error) {
-	g.t.Helper()
-	ctx, cancel := context.WithTimeout(g.t.Context(), 2*testcluster.Timeout)
-	defer cancel()
+func (g *S3Gateway) NewToolCommand(ctx context.Context, environment []string, path string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, path, arguments...)
 	command.Env = append([]string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + g.t.TempDir(), "LC_ALL=C.UTF-8",
 		"AWS_EC2_METADATA_DISABLED=true", "AWS_ENDPOINT_URL=" + g.Endpoint,
 	}, environment...)
+	return command
+}
+
+// TryTool runs the result of NewToolCommand, and returns its standard output.
+func (g *S3Gateway) TryTool(environment []string, path string, arguments ...string) (string, error) {
+	g.t.Helper()
+	ctx, cancel := context.WithTimeout(g.t.Context(), 2*testcluster.Timeout)
+	defer cancel()
+	command := g.NewToolCommand(ctx, environment, path, arguments...)
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	stdout, err := command.Output()

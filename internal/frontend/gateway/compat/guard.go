@@ -171,13 +171,19 @@ func (g *Guard) RecordListing(request *Request, query listing.Query, page listin
 
 // CheckStore precedes a store. It returns the body to store, and may add a check to options.Finalize.
 func (g *Guard) CheckStore(ctx context.Context, request *Request, body io.Reader, options *client.PutOptions) (io.Reader, error) {
+	contents := &ZeroCounter{}
+	return io.TeeReader(body, contents), g.CheckCountedStore(ctx, request, contents, options)
+}
+
+// CheckCountedStore is CheckStore for a body that contents receives before options.Finalize runs.
+func (g *Guard) CheckCountedStore(ctx context.Context, request *Request, contents *ZeroCounter, options *client.PutOptions) error {
 	if request.caller.isS3fs() && !request.IsCopy {
-		contents, finalize, name := &zeroCounter{source: body}, options.Finalize, request.Name
-		body, options.Finalize = contents, func(attributes *client.Attributes) error {
+		finalize, name := options.Finalize, request.Name
+		options.Finalize = func(attributes *client.Attributes) error {
 			return cmp.Or(finalize(attributes), g.checkZeroedStore(ctx, name, contents))
 		}
 	}
-	return body, g.checkResticKey(request)
+	return g.checkResticKey(request)
 }
 
 // GetStorePrecondition returns the precondition of a store that has none of its own. If that fails, call RefuseWrite.

@@ -5,32 +5,29 @@ import (
 	"context"
 	"crypto/md5"
 	"errors"
-	"io"
 
 	"github.com/rclone/gofakes3"
 
 	"custody/client"
 )
 
-// zeroCounter counts the zeros with which source begins.
-type zeroCounter struct {
-	source                 io.Reader
+// ZeroCounter counts the zeros with which the written bytes begin.
+type ZeroCounter struct {
 	size, leadingZeroCount int64
 }
 
-func (r *zeroCounter) Read(buffer []byte) (int, error) {
-	count, err := r.source.Read(buffer)
-	if r.leadingZeroCount == r.size {
-		r.leadingZeroCount += int64(count - len(bytes.TrimLeft(buffer[:count], "\x00")))
+func (c *ZeroCounter) Write(data []byte) (int, error) {
+	if c.leadingZeroCount == c.size {
+		c.leadingZeroCount += int64(len(data) - len(bytes.TrimLeft(data, "\x00")))
 	}
-	r.size += int64(count)
-	return count, err
+	c.size += int64(len(data))
+	return len(data), nil
 }
 
 // checkZeroedStore returns an error if a store of contents would replace every remaining byte of name by zero.
 // s3fs 1.90 stores a file that it has not downloaded after truncate(2), and with use_cache after a rename.
 // A program that rewrites a file empties it first, and so passes. contents must have been read to the end.
-func (g *Guard) checkZeroedStore(ctx context.Context, name string, contents *zeroCounter) error {
+func (g *Guard) checkZeroedStore(ctx context.Context, name string, contents *ZeroCounter) error {
 	if contents.leadingZeroCount == 0 {
 		return nil
 	}

@@ -110,6 +110,16 @@ func parseChecksum(header http.Header) (*checksum, error) {
 	return result, result.parseValue(header)
 }
 
+// VerifyChecksum compares actual with the checksum in header, if that has one.
+func VerifyChecksum(header http.Header, actual hash.Hash) error {
+	declared, err := parseChecksum(header)
+	if declared == nil || err != nil {
+		return err
+	}
+	declared.Hash = actual
+	return declared.verifyValue(nil)
+}
+
 func (c *checksum) parseValue(fields http.Header) error {
 	text := fields.Get(c.name)
 	expected, err := base64.StdEncoding.DecodeString(text)

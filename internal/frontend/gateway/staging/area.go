@@ -1,16 +1,18 @@
-// Package staging keeps the parts of multipart uploads on disk until the upload completes.
+// Package staging keeps the parts of multipart uploads until the upload completes: the first on disk, and the others in the archive.
 //
 // Each upload has one append-only temporary file. Each part is encrypted under its own
 // random key, which exists only in memory, so no part is readable after the process exits.
 package staging
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
 	"time"
 
+	"custody/client"
 	"custody/internal/base/fsutil"
 )
 
@@ -25,6 +27,11 @@ var (
 
 // Config holds the location and limits of an Area.
 type Config struct {
+	// Client stores the parts beyond the first client.MaxUnchunkedSize bytes of an upload. Without it, all stay on disk.
+	Client *client.Client
+	// NewObserver returns what computes a checksum, or none for an empty name, while those parts are put in order.
+	NewObserver func(checksumName string) Observer
+
 	Directory      string // Empty selects os.TempDir.
 	MaxUploadCount int
 	MaxUploadSize  int64         // Plaintext bytes of one upload.
@@ -40,7 +47,7 @@ type Target struct {
 	Metadata map[string]string
 	// HasFullObjectChecksum states that the checksum of the completion covers the contents, not the checksums of the parts.
 	HasFullObjectChecksum bool
-	ChecksumAlgorithm     string // Empty if the creation named none.
+	ChecksumName          string // That of the header. Empty if the creation named no algorithm.
 }
 
 // Area is a set of uploads. Its methods and those of its uploads are safe for concurrent use.
@@ -69,10 +76,13 @@ func (a *Area) CreateUpload(target Target) (*Upload, error) {
 		return nil, fmt.Errorf("create staging file: %w", err)
 	}
 	upload := &Upload{ID: UploadID(rand.Text()), Target: target, area: a, file: file, parts: map[int]Part{}}
+	upload.ctx, upload.cancel = context.WithCancel(context.Background())
 	upload.expiry = time.AfterFunc(a.config.IdleTimeout, func() {
 		upload.CompletionMutex.Lock()
 		defer upload.CompletionMutex.Unlock()
-		if a.RemoveUpload(upload.ID) {
+		if upload.writingCount.Load() > 0 {
+			_, _ = a.GetUpload(upload.ID) // It restarts the timeout.
+		} else if a.RemoveUpload(upload.ID) {
 			a.config.OnExpiry(upload)
 		}
 	})
@@ -118,5 +128,6 @@ func (a *Area) releaseUpload(upload *Upload) {
 	a.totalSize -= upload.fileSize
 	upload.parts = nil
 	upload.expiry.Stop()
+	upload.cancel()
 	_ = upload.file.Close()
 }

@@ -2,6 +2,7 @@ package staging
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"strings"
@@ -32,7 +33,7 @@ func createUpload(t *testing.T, area *Area) *Upload {
 }
 
 func writePart(upload *Upload, number int, content string) error {
-	_, err := upload.WritePart(number, int64(len(content)), strings.NewReader(content))
+	_, err := upload.WritePart(context.Background(), number, int64(len(content)), strings.NewReader(content))
 	return err
 }
 
@@ -61,7 +62,7 @@ func TestInvalidBodyStagesNothing(t *testing.T) {
 		"long":         strings.NewReader("hello!"),
 		"error at end": io.MultiReader(strings.NewReader("hello"), iotest.ErrReader(errors.New("checksum mismatch"))),
 	} {
-		if _, err := upload.WritePart(1, 5, body); err == nil || len(upload.ListParts()) != 0 {
+		if _, err := upload.WritePart(t.Context(), 1, 5, body); err == nil || len(upload.ListParts()) != 0 {
 			t.Errorf("%s: error is %v with %d parts, expected an error and no part", name, err, len(upload.ListParts()))
 		}
 	}

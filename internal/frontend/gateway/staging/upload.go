@@ -2,8 +2,10 @@ package staging
 
 import (
 	"cmp"
+	"context"
 	"crypto/md5"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -16,6 +18,7 @@ import (
 
 	"custody/client"
 	"custody/internal/base/fsutil"
+	"custody/internal/protocol"
 )
 
 // UploadID is the random identifier of an upload.
@@ -32,12 +35,17 @@ type Upload struct {
 	// HasForeignPart is set once a part has been copied from an object other than Target.
 	HasForeignPart atomic.Bool
 
-	area            *Area
-	file            *fsutil.TemporaryFile
-	expiry          *time.Timer
-	fileSize        int64
-	replacedVersion client.Version
-	parts           map[int]Part // By part number; nil once the upload is removed.
+	area                       *Area
+	ctx                        context.Context // Ends when the upload is removed.
+	cancel                     context.CancelFunc
+	receivedSize, writingCount atomic.Int64 // Of all calls of WritePart, and of the running ones.
+	assemblyMutex              sync.Mutex   // Serializes the creation of assembly.
+	assembly                   atomic.Pointer[assembly]
+	file                       *fsutil.TemporaryFile
+	expiry                     *time.Timer
+	fileSize                   int64
+	replacedVersion            client.Version
+	parts                      map[int]Part // By part number; nil once the upload is removed.
 }
 
 // Part is an immutable staged part.
@@ -47,6 +55,7 @@ type Part struct {
 	MD5      [md5.Size]byte
 	StagedAt time.Time
 
+	stored        *client.Part // Nil if the part is in the file, which the following fields describe.
 	key           [32]byte
 	fileOffset    int64
 	encryptedSize int64
@@ -54,32 +63,76 @@ type Part struct {
 
 // WritePart reads body to io.EOF and stages it as the part with the given number, replacing
 // an earlier one. It stages nothing if body fails or does not have exactly size bytes.
-func (u *Upload) WritePart(number int, size int64, body io.Reader) (Part, error) {
-	part, err := u.reservePart(number, size)
-	if err != nil {
-		return Part{}, err
-	}
+func (u *Upload) WritePart(ctx context.Context, number int, size int64, body io.Reader) (Part, error) {
+	u.writingCount.Add(1)
+	defer u.writingCount.Add(-1)
 	digest := md5.New()
-	if err := u.encryptPart(part, io.TeeReader(body, digest)); err != nil {
+	part, err := u.storePart(ctx, number, size, io.TeeReader(body, digest))
+	if err != nil {
 		return Part{}, err
 	}
 	part.MD5, part.StagedAt = [md5.Size]byte(digest.Sum(nil)), time.Now()
 
+	defer u.followParts()
 	u.area.mutex.Lock()
 	defer u.area.mutex.Unlock()
-	if err := u.checkCapacity(number, size); err != nil {
+	if err := u.checkCapacity(number, size, u.area.config.MaxUploadSize); err != nil {
 		return Part{}, err
 	}
 	u.parts[number] = part
 	return part, nil
 }
 
+// storePart uses the disk for as long as the document may become one object.
+func (u *Upload) storePart(ctx context.Context, number int, size int64, body io.Reader) (Part, error) {
+	maxSize := u.area.config.MaxUploadSize
+	if u.receivedSize.Add(size) > client.MaxUnchunkedSize && u.area.config.Client != nil {
+		switch chunked, err := u.getAssembly(ctx); {
+		case err == nil:
+			return u.putPart(ctx, chunked.chunks, number, size, body)
+		case !isUnchunkable(err):
+			return Part{}, err
+		case errors.Is(err, client.ErrNotFinalized):
+			maxSize = protocol.MaxDocumentSize
+		}
+	}
+	part, err := u.reservePart(number, size, maxSize)
+	if errors.Is(err, ErrTooLarge) && maxSize < u.area.config.MaxUploadSize {
+		err = fmt.Errorf("%w; for more, %w", err, client.ErrNotFinalized)
+	}
+	if err != nil {
+		return Part{}, err
+	}
+	return part, u.encryptPart(part, body)
+}
+
+func (u *Upload) putPart(ctx context.Context, chunks *client.Upload, number int, size int64, body io.Reader) (Part, error) {
+	u.area.mutex.Lock()
+	err := u.checkCapacity(number, size, u.area.config.MaxUploadSize)
+	u.area.mutex.Unlock()
+	if err != nil {
+		return Part{}, err
+	}
+	stored, err := chunks.PutPart(ctx, io.LimitReader(body, size+1))
+	switch {
+	case err != nil && u.ctx.Err() != nil:
+		err = ErrUnknownUpload
+	case err == nil && stored.Size != size:
+		err = newSizeError(number, size)
+	}
+	return Part{Number: number, Size: size, stored: &stored}, err
+}
+
+func newSizeError(number int, size int64) error {
+	return fmt.Errorf("part %d does not have its declared %d bytes", number, size)
+}
+
 // reservePart allocates a key and an extent at the end of the file.
-func (u *Upload) reservePart(number int, size int64) (Part, error) {
+func (u *Upload) reservePart(number int, size, maxSize int64) (Part, error) {
 	area := u.area
 	area.mutex.Lock()
 	defer area.mutex.Unlock()
-	if err := u.checkCapacity(number, size); err != nil {
+	if err := u.checkCapacity(number, size, maxSize); err != nil {
 		return Part{}, err
 	}
 	encryptedSize, err := sio.EncryptedSize(uint64(size))
@@ -97,18 +150,18 @@ func (u *Upload) reservePart(number int, size int64) (Part, error) {
 }
 
 // checkCapacity requires the area's mutex.
-func (u *Upload) checkCapacity(number int, size int64) error {
+func (u *Upload) checkCapacity(number int, size, maxSize int64) error {
 	if u.parts == nil {
 		return ErrUnknownUpload
 	}
-	availableSize := u.area.config.MaxUploadSize
+	availableSize := maxSize
 	for _, part := range u.parts {
 		if part.Number != number {
 			availableSize -= part.Size
 		}
 	}
 	if size > availableSize {
-		return fmt.Errorf("%w: part %d has %d bytes, and %d of %d remain", ErrTooLarge, number, size, availableSize, u.area.config.MaxUploadSize)
+		return fmt.Errorf("%w: part %d has %d bytes, and %d of %d remain", ErrTooLarge, number, size, availableSize, maxSize)
 	}
 	return nil
 }
@@ -128,7 +181,7 @@ func (u *Upload) encryptPart(part Part, body io.Reader) error {
 		return err
 	}
 	if copiedSize != part.Size || excessSize > 0 {
-		return fmt.Errorf("part %d does not have its declared %d bytes", part.Number, part.Size)
+		return newSizeError(part.Number, part.Size)
 	}
 	return encrypter.Close()
 }
@@ -154,7 +207,7 @@ func (u *Upload) ListParts() []Part {
 	return slices.SortedFunc(maps.Values(u.parts), func(a, b Part) int { return cmp.Compare(a.Number, b.Number) })
 }
 
-// OpenParts returns the concatenated plaintext of parts, which ListParts returned.
+// OpenParts returns the concatenated plaintext of parts, which ListParts returned, and for which HasChunks is false.
 func (u *Upload) OpenParts(parts []Part) io.Reader {
 	return &partReader{file: u.file, parts: parts}
 }
