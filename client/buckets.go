@@ -18,6 +18,7 @@ const markerTimeout = 3 * time.Second
 //
 // A bucket exists while it contains a document or has a marker, which is an empty object under the
 // bucket's name. Put therefore creates a bucket at no cost, and a marker keeps it in existence while it is empty.
+// A collection is a bucket that always exists, and has no marker.
 type Bucket struct {
 	Name      string
 	CreatedAt time.Time // The time of the marker. Zero if there is none.
@@ -25,8 +26,10 @@ type Bucket struct {
 
 // CreateBucket stores the marker of a bucket. It returns ErrBucketExists if the marker exists.
 func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
-	err := checkBucketName(bucket)
-	if err == nil {
+	err := c.checkBucket(bucket)
+	if c.isCollection(bucket) {
+		err = protocol.NewError(CodePreconditionFailed, "it is a collection")
+	} else if err == nil {
 		_, err = c.putMarker(ctx, bucket)
 	}
 	if GetCode(err) == CodePreconditionFailed {
@@ -38,8 +41,11 @@ func (c *Client) CreateBucket(ctx context.Context, bucket string) error {
 // HeadBucket returns a bucket, or ErrNotFound. It needs one request if the bucket has a marker.
 // Otherwise it searches all groups for a document and, if it finds one and may write, stores the marker.
 func (c *Client) HeadBucket(ctx context.Context, bucket string) (Bucket, error) {
-	if err := checkBucketName(bucket); err != nil {
+	if err := c.checkBucket(bucket); err != nil {
 		return Bucket{}, wrapError("head bucket", bucket, err)
+	}
+	if c.isCollection(bucket) {
+		return Bucket{Name: bucket}, nil
 	}
 	createdAt, err := c.findBucket(ctx, bucket)
 	if err != nil {
@@ -73,8 +79,11 @@ func (c *Client) findBucket(ctx context.Context, bucket string) (createdAt time.
 // DeleteBucket removes an empty bucket. It returns ErrBucketNotEmpty or ErrNotFound otherwise.
 // A concurrent Put is not lost: it creates the bucket again.
 func (c *Client) DeleteBucket(ctx context.Context, bucket string) error {
-	if err := checkBucketName(bucket); err != nil {
+	if err := c.checkBucket(bucket); err != nil {
 		return wrapError("delete bucket", bucket, err)
+	}
+	if c.isCollection(bucket) {
+		return wrapError("delete bucket", bucket, protocol.NewError(CodeDenied, "it is a collection, which cannot be removed"))
 	}
 	isUsed, err := c.hasDocument(ctx, bucket)
 	if isUsed {
@@ -103,7 +112,10 @@ func (c *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
 
 // RepairBuckets stores each bucket marker again whose copy is lost. Until then, the marker counts as a copy of its holder.
 func (c *Client) RepairBuckets(ctx context.Context) error {
-	for query := (protocol.ListRecords{Shallow: true}); ; {
+	if c.session.GetSelf().Collections != "" {
+		return nil
+	}
+	for query := (protocol.ListRecords{Shallow: true, Scope: protocol.ArchiveScope}); ; {
 		page, err := callGroup[*protocol.RecordPage](ctx, c, 0, new(query), markerTimeout) // The markers are the first records of group 0.
 		if err != nil {
 			return wrapError("repair buckets", "", err)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,6 +19,11 @@ func (c *Client) IsWriteOnly() bool { return c.session.GetSelf().IsWriteOnly() }
 // isCollection reports whether name is in a collection whose keys the profile has.
 func (c *Client) isCollection(name string) bool {
 	return c.keys.SelectByName(name).GetCollection() != protocol.NoCollection
+}
+
+// checkBucket refuses an invalid name, and one for which the profile has no keys.
+func (c *Client) checkBucket(bucket string) error {
+	return cmp.Or(checkBucketName(bucket), c.keys.SelectByName(bucket).CheckAccess())
 }
 
 // checkListing refuses a prefix outside the profile's scope, and returns the collections that its listing omits.
@@ -83,6 +89,7 @@ func (w *write) compareDeposit(ctx context.Context) {
 	}
 	record := Record{Info: w.info, Group: object.group, Holder: sealed.GetHolder(), TransferID: sealed.Label.Transfer, Damage: sealed.Damage}
 	record.Version = sealed.Label.Version
+	record.Link, _ = protocol.CutManifestLink(sealed.Attributes)
 	record.Link, _ = protocol.CutManifestLink(sealed.Attributes)
 	c.newRecordChecker(ctx, &record).CheckRecords([]*Record{&record})
 	if w.info, w.err = record.Info, nil; record.Damage != CodeOK {

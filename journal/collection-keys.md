@@ -13,7 +13,7 @@ A collection has a permanent naming key and numbered generations. Each generatio
 |---|---|---|
 | Key exchange | X25519: 32 bytes | ML-KEM-768 with X25519, from `crypto/hpke`: 1,120 bytes. Today's objects have only symmetric keys, and every former holder may have retained a ciphertext. |
 | Attributes | Wrapped to the public key | A symmetric key that depositors have too. The public key would put 1,120 bytes into each custody record, and cost 19 s to list 100,000 documents. |
-| Later generations | Derived from the earlier one, or a hash chain | Random. A stolen key must not yield its successor, and a chain in the other direction limits the rotations. |
+| Later generations | Derived from the earlier one, or a hash chain | Derived from [a root key](collection-scope.md) that no profile has. A stolen key must not yield its successor, and a chain in the other direction limits the rotations. |
 | Position of the generation | The object's header only | The start of the sealed attributes, which the header contains. A witness has those, and so can enforce a minimum without a key. |
 | Rotation | Wrapping the old content key again | Storing the document again. Whoever has opened the old header knows that content key. |
 | Fingerprint key | One for each generation | The naming key, so that `import` can compare contents across a rotation. Fingerprints are inside the attributes. |

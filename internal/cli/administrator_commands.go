@@ -22,7 +22,7 @@ const latePublicationTimeout = 2 * time.Second
 func newAdministratorCommands(app *application) []*cobra.Command {
 	return []*cobra.Command{
 		newDevCommand(app), newInitCommand(app), newHostCommand(app), newKeysCommand(app), newInviteCommand(app),
-		newCredentialsCommand(app), newRevokeCommand(app), newRenewCommand(app), newAlertCommand(app), newSettingsCommand(app),
+		newCollectionCommand(app), newCredentialsCommand(app), newRevokeCommand(app), newRenewCommand(app), newAlertCommand(app), newSettingsCommand(app),
 		newStatusCommand(app), newPeersCommand(app), newGroupsCommand(app), newTransfersCommand(app),
 		newAuditCommand(app), newEventsCommand(app), newRecoverCommand(app), newRecoverGroupCommand(app), newSalvageCommand(app), newUpgradeCommand(app),
 	}

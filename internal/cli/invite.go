@@ -93,7 +93,7 @@ func runInvite(ctx context.Context, app *application, options *inviteOptions) er
 		}
 		scope, err := archive.FindCollections(options.collections)
 		if err != nil {
-			return err
+			return explainCollectionError(err)
 		}
 		return inviteIndividual(app, issuer.CopyWithName(options.name), role, scope, options)
 	})

@@ -9409,8 +9409,8 @@ func (z *Label) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 45
-	o = append(o, 0xdc, 0x0, 0x2d)
+	// array header, size 46
+	o = append(o, 0xdc, 0x0, 0x2e)
 	o = msgp.AppendUint64(o, uint64(z.Applied))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -9593,6 +9593,14 @@ func (z *LedgerSnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ReleasedChunks)))
 	for za0022 := range z.ReleasedChunks {
 		o = msgp.AppendBytes(o, (z.ReleasedChunks[za0022])[:])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Collections)))
+	for za0024 := range z.Collections {
+		o, err = z.Collections[za0024].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Collections", za0024)
+			return
+		}
 	}
 	return
 }
@@ -10325,6 +10333,27 @@ func (z *LedgerSnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0039 uint32
+		zb0039, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Collections")
+			return
+		}
+		if cap(z.Collections) >= int(zb0039) {
+			z.Collections = (z.Collections)[:zb0039]
+		} else {
+			z.Collections = make([]Collection, zb0039)
+		}
+		for za0024 := range z.Collections {
+			bts, err = z.Collections[za0024].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Collections", za0024)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10399,7 +10428,10 @@ func (z *LedgerSnapshot) Msgsize() (s int) {
 	for za0021 := range z.Uploads {
 		s += z.Uploads[za0021].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.ReleasedChunks) * (16 * (msgp.ByteSize)))
+	s += msgp.ArrayHeaderSize + (len(z.ReleasedChunks) * (16 * (msgp.ByteSize))) + msgp.ArrayHeaderSize
+	for za0024 := range z.Collections {
+		s += z.Collections[za0024].Msgsize()
+	}
 	return
 }
 
@@ -17851,8 +17883,8 @@ func (z *RecordWatermarks) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoverGroup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LostMembers)))
@@ -17874,6 +17906,14 @@ func (z *RecoverGroup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.MayBeForked)
 	o = msgp.AppendBool(o, z.AcceptsLostWrites)
 	o = msgp.AppendUint8(o, uint8(z.Format))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Collections)))
+	for za0003 := range z.Collections {
+		o, err = z.Collections[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Collections", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -17980,6 +18020,27 @@ func (z *RecoverGroup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Collections")
+			return
+		}
+		if cap(z.Collections) >= int(zb0007) {
+			z.Collections = (z.Collections)[:zb0007]
+		} else {
+			z.Collections = make([]Collection, zb0007)
+		}
+		for za0003 := range z.Collections {
+			bts, err = z.Collections[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Collections", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -18002,7 +18063,10 @@ func (z *RecoverGroup) Msgsize() (s int) {
 	for za0002 := range z.AwaitedWitnesses {
 		s += z.AwaitedWitnesses[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0003 := range z.Collections {
+		s += z.Collections[za0003].Msgsize()
+	}
 	return
 }
 

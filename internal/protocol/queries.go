@@ -105,7 +105,7 @@ type ListRecords struct {
 	Subdirectories []SegmentHash
 	// MaxRecordCount, if positive, ends a page once it has that many Records.
 	MaxRecordCount int
-	// ListsUnreadable selects the documents that can be neither read nor decoded without ExcludedHolders and the absent and retired peers. Only Start also applies.
+	// ListsUnreadable selects the documents that can be neither read nor decoded without ExcludedHolders and the absent and retired peers. Only Start and Scope also apply.
 	ListsUnreadable bool
 	// Scope selects the objects of some collections. The leader replaces it by the caller's, if that has one.
 	Scope Scope

@@ -95,7 +95,7 @@ var custodyRegistrations = []registration{
 }
 
 var registrationsByKind, registrationsByType = indexRegistrations(
-	slices.Concat(custodyRegistrations, disputeRegistrations, gatherRegistrations, monitorRegistrations, formatRegistrations, parityRegistrations, uploadRegistrations, readRegistrations, viewRegistrations, directoryRegistrations, peerRegistrations, identityRegistrations, recoveryRegistrations, reachabilityRegistrations, membershipRegistrations))
+	slices.Concat(custodyRegistrations, collectionRegistrations, disputeRegistrations, gatherRegistrations, monitorRegistrations, formatRegistrations, parityRegistrations, uploadRegistrations, readRegistrations, viewRegistrations, directoryRegistrations, peerRegistrations, identityRegistrations, recoveryRegistrations, reachabilityRegistrations, membershipRegistrations))
 
 func indexRegistrations(entries []registration) (map[kind]registration, map[reflect.Type]registration) {
 	byKind, byType := map[kind]registration{}, map[reflect.Type]registration{}
@@ -108,7 +108,7 @@ func indexRegistrations(entries []registration) (map[kind]registration, map[refl
 	return byKind, byType
 }
 
-// Authorize returns a CodeDenied error unless the caller's role and standing let it send the message as a request.
+// Authorize returns a CodeDenied error unless the caller's role, standing and scope let it send the message as a request.
 func Authorize(caller Caller, message Message) *Error {
 	if message == errObsoleteRelease {
 		return errObsoleteRelease
@@ -120,7 +120,7 @@ func Authorize(caller Caller, message Message) *Error {
 	if entry.roles&caller.Role == 0 {
 		return NewError(CodeDenied, "role %s of %s does not permit %s", caller.Role, caller.ID, GetMessageName(message))
 	}
-	return nil
+	return authorizeScope(caller, message)
 }
 
 // CreateEmptyMessages returns a zero value of every registered message type, in the order of their kinds.

@@ -112,6 +112,7 @@ func authorizeScope(caller Caller, message Message) *Error {
 		checkObject(request.Object)
 	case *OpenUpload:
 		checkObject(request.Object)
+		checkObject(request.Upload.GetChunkID(0))
 	case *EndUpload:
 		checkObject(request.Upload.GetChunkID(0))
 	case *ListChunks:
@@ -151,7 +152,7 @@ func visitObjects[Element any](elements []Element, getObject func(Element) Objec
 	}
 }
 
-// RestrictReply removes from a group's reply, in place, what the caller must not learn. The ledger restricts a RecordPage, because it chooses the page's end.
+// RestrictReply removes from a group's reply, in place, what the caller must not learn. The ledger selects the records of a RecordPage, because it chooses the page's end.
 func RestrictReply(caller Caller, reply Message, groupCount int) {
 	scope := caller.GetScope()
 	if scope == "" {

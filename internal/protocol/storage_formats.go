@@ -59,6 +59,7 @@ type LedgerSnapshot struct {
 	Parity           ParitySnapshot // Zero before FormatVersioned.
 	Uploads          []StoredUpload // In the order of their prefixes. Empty before FormatVersioned.
 	ReleasedChunks   []ObjectID     // Sorted.
+	Collections      []Collection   // In ID order. Empty before FormatVersioned.
 }
 
 // ParitySnapshot is the part of a LedgerSnapshot that describes stripes. The parity objects are among the records.

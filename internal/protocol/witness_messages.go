@@ -200,4 +200,6 @@ type RecoverGroup struct {
 	AcceptsLostWrites bool
 	// Format is the highest version of any survivor's ledger. The generation starts with at least that version.
 	Format FormatVersion
+	// Collections are those of the administrator's directory, so that a group without a survivor starts with every hold.
+	Collections []Collection
 }

@@ -81,6 +81,10 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 	case *protocol.SetMonitors:
 		l.monitors = protocol.MonitorSet{Position: l.applied, Peers: command.Peers}
 		return &protocol.Done{}
+	case *protocol.SetCollections:
+		return l.setCollections(command.States...)
+	case *protocol.ChangeCollection:
+		return l.changeCollection(command.State)
 	case *protocol.RaiseFormat:
 		l.RaiseFormat(command.Version)
 		return &protocol.Done{}
@@ -97,6 +101,8 @@ func (l *Ledger) findConflictTest(command protocol.Message) statemachine.Conflic
 	case *protocol.PrepareHandoff, *protocol.PrepareStore, *protocol.Abort, *protocol.ConfirmWipes, *protocol.SetMonitors, *protocol.OpenUpload:
 		return nil
 	case *protocol.PrepareDerivation, *protocol.RemoveParity, *protocol.ReleaseParity, *protocol.MarkHolders, *protocol.ClearFormerHolder:
+		return nil
+	case *protocol.SetCollections, *protocol.ChangeCollection:
 		return nil
 	case *protocol.EndUpload, *protocol.CollectUploads, *protocol.DiscardOrphanedChunks:
 		return protocol.ObjectID.IsChunk

@@ -28,10 +28,11 @@ import (
 
 // Ledger is the replicated state of one group. It implements statemachine.StateMachine, and is not safe for concurrent use.
 type Ledger struct {
-	applied  protocol.Position
-	route    protocol.GroupConfig
-	format   protocol.FormatVersion
-	monitors protocol.MonitorSet
+	applied     protocol.Position
+	route       protocol.GroupConfig
+	format      protocol.FormatVersion
+	monitors    protocol.MonitorSet
+	collections protocol.CollectionSet
 
 	records   *records.Table
 	transfers *transfers.Table

@@ -73,7 +73,7 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 		if l.recovery.IsClosed() || !query.OmitDetails && record.Damage == protocol.CodeOK && l.recovery.IsVersionUndecided(current.Label.Object) {
 			record.Damage = protocol.CodeUnrecovered
 		}
-		l.stripes.DescribeProtection(current, &record, excluded)
+		l.uploads.DescribeProtection(current, &record, excluded)
 		if query.MaxHoldDuration > 0 && !current.Label.Object.IsParity() && l.records.MeasureHold(current) > query.MaxHoldDuration {
 			page.OverdueIndexes = append(page.OverdueIndexes, len(page.Records))
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // ListUnreadableRecords returns one page for protocol.ListRecords.ListsUnreadable. getPresence returns Lost for a holder that cannot return.
-func (l *Ledger) ListUnreadableRecords(start protocol.ObjectID, getPresence func(protocol.PeerID) stripes.Availability) *protocol.RecordPage {
+func (l *Ledger) ListUnreadableRecords(query *protocol.ListRecords, getPresence func(protocol.PeerID) stripes.Availability) *protocol.RecordPage {
 	isReadable := func(shard *records.Object) bool {
 		return shard.Damage == protocol.CodeOK && getPresence(l.records.GetHolder(shard)) == stripes.Available
 	}
@@ -18,7 +18,10 @@ func (l *Ledger) ListUnreadableRecords(start protocol.ObjectID, getPresence func
 		return shard.Damage == protocol.CodeOK && getPresence(l.records.GetHolder(shard)) != stripes.Lost
 	}
 	page, size, scanCount := &protocol.RecordPage{Incomplete: l.recovery.MayLackRecords()}, 0, 0
-	for document := range l.records.IterateDocuments(start) {
+	for document := range l.records.IterateDocuments(query.Start) {
+		if !query.Scope.HasObject(document.Label.Object) {
+			continue
+		}
 		if size >= maxPageSize || scanCount >= maxPageScanCount {
 			page.HasMore, page.Next = true, document.Label.Object
 			break

@@ -44,8 +44,8 @@ func (l *Ledger) prepareStore(entry *protocol.LogEntry, command *protocol.Prepar
 			opened.Codes[index] = protocol.CodeAlreadyApplied
 		case l.keys.HasUndecidedOutcome(item.Key):
 			opened.Codes[index] = protocol.CodeOutcomeUnknown
-		case item.Precondition.Condition != protocol.ConditionNone || l.recovery.IsClosed() || len(l.disputes) > 0 || l.uploads.IsChunked(&item): // Otherwise the lookup can be saved.
-			opened.Codes[index] = l.uploads.CheckItem(opened.Sender, &item, l.records.FindObject(item.Object))
+		case item.Precondition.Condition != protocol.ConditionNone || l.recovery.IsClosed() || len(l.disputes) > 0 || l.uploads.IsChunked(&item) || len(l.collections) > 0: // Otherwise the lookup can be saved.
+			opened.Codes[index] = l.checkStoreItem(opened.Sender, &item, l.records.FindObject(item.Object))
 		}
 	}
 	var written []protocol.ObjectID
@@ -118,7 +118,7 @@ func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *records.Object
 func (l *Ledger) commitStoreItem(pending *transfers.Transfer, index int, commit protocol.EpochRecord, outcome *protocol.Outcome) protocol.Code {
 	item, label := &pending.Items[index], pending.GetStoreLabel(index)
 	target := l.records.FindObject(item.Object)
-	if code := l.uploads.CheckItem(pending.Sender, item, target); code != protocol.CodeOK {
+	if code := l.checkStoreItem(pending.Sender, item, target); code != protocol.CodeOK {
 		return code
 	}
 	switch {

@@ -37,6 +37,10 @@ func newWriteError(code protocol.Code, precondition protocol.Precondition) error
 		return protocol.NewError(code, "the current version is not the expected version %d", precondition.Version)
 	case code == protocol.CodeDenied:
 		return errReplacementDenied
+	case code == protocol.CodeNameReserved:
+		return protocol.NewError(protocol.CodeDenied, "the bucket is a collection, and the profile has no keys for it: the administrator must run 'custody invite --collection NAME'")
+	case code == protocol.CodeNameCollision:
+		return protocol.NewError(protocol.CodeDenied, "another document of the collection has the object ID of this name: choose another name")
 	case code == protocol.CodeCorrupt: // That code would blame the stored document.
 		return protocol.NewError(protocol.CodeUnreachable, "the receiver did not get the whole document intact")
 	case code == protocol.CodeOverloaded:

@@ -267,7 +267,7 @@ func (r *Run) bootstrapGenerations(done func()) {
 	visitItems(r.selectGroups((*groupRun).isPlanned), groupConcurrency, func(g *groupRun, done func()) {
 		request := &protocol.RecoverGroup{
 			Group: g.Group, Generation: g.Generation, AwaitedWitnesses: g.plan.awaitedWitnesses, MayBeForked: g.poll.mayBeForked(),
-			AcceptsLostWrites: r.options.AcceptsLostWrites, Format: g.plan.format,
+			AcceptsLostWrites: r.options.AcceptsLostWrites, Format: g.plan.format, Collections: r.config.Table.Orders.GetCollections(),
 		}
 		callPeer(r, g.plan.bootstrapMember, request, func(route *protocol.GroupConfig, err error) {
 			if err != nil {

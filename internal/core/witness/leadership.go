@@ -40,18 +40,19 @@ type leadership struct {
 	leaderContext
 	unregister func()
 
-	reader     *reader
-	placer     *placer
-	checker    *copyChecker
-	events     *eventFeed
-	supervisor *supervisor
-	notifier   *notifier
-	repairer   *repairer
-	raiser     *formatRaiser
-	planner    *parityPlanner
-	detector   *absenceDetector
-	monitors   *monitorUpdater
-	uploads    *uploadCollector
+	reader      *reader
+	placer      *placer
+	checker     *copyChecker
+	events      *eventFeed
+	supervisor  *supervisor
+	notifier    *notifier
+	repairer    *repairer
+	raiser      *formatRaiser
+	planner     *parityPlanner
+	detector    *absenceDetector
+	monitors    *monitorUpdater
+	collections *collectionUpdater
+	uploads     *uploadCollector
 }
 
 func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserver {
@@ -70,6 +71,7 @@ func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserv
 		raiser:        &formatRaiser{leaderContext: shared},
 		planner:       newParityPlanner(shared, newDeriver(shared, s.searchHistory)),
 		detector:      newAbsenceDetector(shared),
+		collections:   &collectionUpdater{leaderContext: shared},
 		monitors:      newMonitorUpdater(shared),
 		uploads:       &uploadCollector{leaderContext: shared, idleSince: s.reactor.GetNow()},
 	}
@@ -86,6 +88,7 @@ func (l *leadership) HandleTick() {
 	l.repairer.repairGroup()
 	l.repairer.seekFasterLeader()
 	l.raiser.raiseFormat()
+	l.collections.updateCollections()
 	l.monitors.updateMonitors()
 	l.supervisor.superviseHolders()
 	l.notifier.notifyHolders()
@@ -142,6 +145,8 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 		l.detector.reportHolders(caller, request.FailedHolders)
 		l.planner.reportWrongStripes(request.WrongStripes)
 		reply(&protocol.Done{})
+	case *protocol.ListRecords:
+		l.reader.listScope(caller, *request, reply)
 	case *protocol.GetEvents:
 		reply(l.events.getEvents(request.After))
 	default:
@@ -156,6 +161,7 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 		reply(err)
 		return
 	}
+	l.collections.updateCollections()
 	limit, handleResult := maxProposalCount, reply
 	switch request := command.(type) {
 	case *protocol.PrepareHandoff:

@@ -110,7 +110,7 @@ func (r *reader) listExcludedHolders(caller protocol.Caller, requested []protoco
 
 func (r *reader) listUnreadableRecords(query *protocol.ListRecords) *protocol.RecordPage {
 	excluded := stripes.NewExclusion(query.ExcludedHolders)
-	return r.leader.GetLedger().ListUnreadableRecords(query.Start, func(holder protocol.PeerID) stripes.Availability {
+	return r.leader.GetLedger().ListUnreadableRecords(query, func(holder protocol.PeerID) stripes.Availability {
 		switch {
 		case r.table.Peers.IsRetired(holder):
 			return stripes.Lost

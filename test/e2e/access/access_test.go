@@ -127,6 +127,8 @@ var accessRules = map[string]accessRule{
 	"ListCopies":       {roles: peerRole | administratorRole, path: controlPath},
 	"GetCertificate":   {roles: administratorRole, path: controlPath},
 	"RenewCertificate": {roles: administratorRole, path: controlPath},
+	"SetCollections":   {roles: administratorRole, path: groupPath},
+	"ChangeCollection": {roles: administratorRole, path: groupPath},
 	"Adopt":            {roles: administratorRole, path: groupPath},
 	"DiscardVersions":  {roles: administratorRole, path: groupPath},
 	"Describe":         {roles: administratorRole, path: groupPath},
@@ -144,7 +146,7 @@ var accessRules = map[string]accessRule{
 	"RecordPage": {}, "CopyStatuses": {}, "PlacementHints": {}, "LoadReport": {}, "GroupStatus": {}, "EventPage": {}, "ReadHeader": {}, "ReplicaState": {},
 	"ReplicaCount": {}, "Member": {}, "GroupConfig": {}, "DirectoryDigests": {}, "DirectoryPage": {}, "PeerStatus": {}, "CopyPage": {},
 	"AbsentCopies": {}, "RetiredPeers": {}, "PeerCertificate": {}, "OwnRecord": {}, "RejectedObjects": {}, "RecoveryProgress": {},
-	"GroupStates": {}, "ReplicaReport": {}, "ClaimGrants": {},
+	"GroupStates": {}, "ReplicaReport": {}, "ClaimGrants": {}, "CollectionStates": {},
 }
 
 func TestEachRoleCanSendOnlyItsOwnRequests(t *testing.T) {

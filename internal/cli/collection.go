@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"custody/internal/operator/admin"
+	"custody/internal/protocol"
+)
+
+func newCollectionCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "collection",
+		Short: "Create and manage collections: buckets with their own keys, credentials and settings",
+	}
+	listCommand := &cobra.Command{Use: "list", Short: "List the collections that the profile may know", Args: cobra.NoArgs}
+	app.setAdminAction(listCommand, defaultOrderTimeout, func(_ context.Context, archive *admin.Admin, _ []string) error {
+		return printList(app, archive.ListCollections())
+	})
+	command.AddCommand(newCollectionCreateCommand(app), listCommand)
+	return command
+}
+
+func newCollectionCreateCommand(app *application) *cobra.Command {
+	var issuerOptions issuerFlags
+	command := &cobra.Command{
+		Use:   "create NAME",
+		Short: "Create a collection, whose documents are named NAME/KEY",
+		Long: `Create a collection, whose documents are named NAME/KEY. It needs the CA key and every group, and refuses the name of a bucket.
+Only administrators, and the profiles of 'custody invite --collection NAME', have access to it. Every key backup restores its keys.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return issuerOptions.runWithArchive(command.Context(), app, true, func(archive *admin.Admin, issuer *admin.Issuer) error {
+				ctx, cancel := app.applyTimeout(command.Context(), defaultOrderTimeout)
+				defer cancel()
+				created, err := archive.CreateCollection(ctx, issuer, arguments[0])
+				if err != nil {
+					return explainCollectionError(err)
+				}
+				return app.printObject(created)
+			})
+		},
+	}
+	issuerOptions.addFlags(command)
+	return command
+}
+
+// explainCollectionError keeps the guidance about documents from following an error about a collection, whose message has the next step.
+func explainCollectionError(err error) error {
+	if code := protocol.GetCode(err); code == protocol.CodeNotFound || code == protocol.CodePreconditionFailed {
+		return newExitError(failureClasses[code].exit, errorCode(code.String()), "%w", err)
+	}
+	return explainOrderError(err)
+}
