@@ -136,7 +136,14 @@ func (r *Router) callWitness(target protocol.PeerID, request protocol.GroupReque
 		}
 		if r.viewer == nil || err != nil {
 			done(response, err)
-		} else {
+			return
+		}
+		isHint := func() bool { return r.viewer.isEarlyHint(target, &request, response) }
+		r.viewer.awaitFirstComparison(isHint, func() {
+			if isHint() {
+				done(response, nil)
+				return
+			}
 			// A witness without a leader gives no answer that could be outdated. A comparison for each such response would fill a slow uplink.
 			isIsolatedAnswer := response.IsIsolated && !response.IsUnanswered()
 			r.viewer.awaitFreshView(r.viewer.getRequiredStart(request.Group, isIsolatedAnswer, requestedAt), func(err error) {
@@ -146,7 +153,7 @@ func (r *Router) callWitness(target protocol.PeerID, request protocol.GroupReque
 				}
 				done(response, err)
 			})
-		}
+		})
 	})
 }
 

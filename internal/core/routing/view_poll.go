@@ -59,6 +59,7 @@ type viewPoll struct {
 	untried                             []Contact
 	asking                              []Contact
 	views                               []peerView
+	heldResponses                       []*heldResponse
 	hedgeTimer, repeatTimer, graceTimer *reactor.Timer
 
 	failureCount, denialCount int
@@ -69,7 +70,12 @@ type viewPoll struct {
 func (p *viewPoll) startPoll(askedCount int) {
 	r := p.viewer.reactor
 	p.graceTimer = r.NewTimer(p.finishPoll)
+	isReceiving := p.viewer.newProgressCheck()
 	p.hedgeTimer = r.NewTimer(func() {
+		if isReceiving() {
+			p.hedgeTimer.Reset(pollHedgeDelay)
+			return
+		}
 		if p.isExhaustive || len(p.connected)+p.confirmingCount < max(p.requiredCount, 1) {
 			p.askCandidates(len(p.asking))
 		}
@@ -175,6 +181,7 @@ func (p *viewPoll) handleReply(view peerView, err error) {
 	}
 	p.viewer.mergeView(view)
 	p.views = slices.DeleteFunc(append(p.views, view), func(v peerView) bool { return p.viewer.isRetired(v.contact.ID) })
+	p.releaseHints()
 	// In a split, a check by each peer without a lease would mostly fail, and leave it probing its sample.
 	if view.IsConnected || len(p.views) <= 2*comparedPeerCount {
 		p.unconfirmed = append(p.unconfirmed, view.contact)

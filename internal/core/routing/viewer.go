@@ -47,6 +47,8 @@ type ClientConfig struct {
 	OverrideAddress func(peer protocol.PeerID, address string)
 	// SaveContacts runs after each successful comparison, before the calls that wait for it continue. It must not modify the contacts.
 	SaveContacts func(learned []protocol.PeerRecord)
+	// GetReceivedByteCount, unless nil, counts the bytes of all connections, including those of unfinished handshakes.
+	GetReceivedByteCount func() uint64
 }
 
 // viewer keeps a client's table current. The Router relies on these invariants:

@@ -99,6 +99,7 @@ func Start(membership *profile.Membership, options Options) (*Session, error) {
 		s.cache.saveContacts(learned)
 		s.updateCollections()
 	}
+	config.GetReceivedByteCount = func() uint64 { return s.GetStatistics().ReceivedByteCount }
 	s.router = routing.NewClient(s.host.Reactor, s.table, config)
 	s.firstComparison = make(chan error, 1)
 	s.startFirstComparison(membership.StableContacts)
