@@ -78,6 +78,9 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Client operations as state machines](client-operations.md)
 - [Lost documents in listings](lost-documents-in-listings.md)
 - [An index by sealed prefix](listing-index.md)
+- [Gatherers](gatherers.md)
+- [The first comparison of views](first-comparison.md)
+- [S3 listings that descend the tree](sorted-listings.md)
 - [Working while a tenth of the peers are away](absent-holders.md)
 
 ## Disks
