@@ -11,6 +11,7 @@ import (
 
 func newImportCommand(app *application) *cobra.Command {
 	var options filetree.ImportOptions
+	var metadataPath string
 	command := &cobra.Command{
 		Use:   "import DIRECTORY PREFIX",
 		Short: "Store a directory tree",
@@ -23,6 +24,9 @@ Each file that fails is listed on stderr, and the exit code is then not 0.
 The command then waits until parity protects every document, and stores again those that were lost meanwhile.
 If the archive cannot add parity, the command prints a warning and succeeds.
 
+The file of --metadata has a header row. Its column "path" names a file below DIRECTORY, "content-type" sets that, and any other is a metadata key.
+Nothing is stored if a row names no file. A document with other metadata counts as one with other contents.
+
 To repair lost documents, pass --repair-only. Without it, the command also stores every document again that was deleted.`,
 		Example: "  custody import ./scans letters/1921",
 		Args:    cobra.ExactArgs(2),
@@ -30,6 +34,12 @@ To repair lost documents, pass --repair-only. Without it, the command also store
 			options.Directory, options.Prefix = arguments[0], arguments[1]
 			if err := options.Validate(); err != nil {
 				return err
+			}
+			if command.Flags().Changed("metadata") {
+				var err error
+				if options.Metadata, err = filetree.ReadMetadataTable(metadataPath, options.Directory); err != nil {
+					return err
+				}
 			}
 			job := treeJob{app: app, printSummary: app.newCopyPrinter("Stored"), unfinishedExit: exitOutcomeUnknown, checksHoldersFirst: true}
 			return job.runJob(command.Context(), func(ctx context.Context, archive *client.Client, tracker *filetree.Tracker) error {
@@ -42,6 +52,7 @@ To repair lost documents, pass --repair-only. Without it, the command also store
 		},
 	}
 	command.Flags().BoolVar(&options.Force, "force", false, "store every file, which replaces copies on unreachable peers; implies --overwrite")
+	command.Flags().StringVar(&metadataPath, "metadata", "", "CSV `file` with a row of metadata for each file")
 	command.Flags().BoolVar(&options.NoWait, "no-wait", false, "return once the documents are stored, before parity protects them")
 	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace documents that have other contents; they keep their content type and metadata")
 	command.Flags().BoolVar(&options.RepairOnly, "repair-only", false, "store only the files whose documents are lost; --force then adds only those that are unrecovered or on unreachable peers")

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"custody/client"
+	"custody/internal/frontend/filetree"
 )
 
 // documentRow is a row of ls without --json. It fits a terminal, with the name last.
@@ -35,6 +36,7 @@ func newUncheckedReport(record client.Record) recordReport {
 
 func newListCommand(app *application) *cobra.Command {
 	options := client.ListOptions{ContinueOnError: true}
+	var listsOneLevel bool
 	command := &cobra.Command{
 		Use:   "ls [PREFIX]",
 		Short: "List documents",
@@ -52,13 +54,17 @@ Each holder is asked about its copies, and damage says why a document cannot be 
 				if options.Holder != 0 && !archive.IsPeerKnown(options.Holder) {
 					app.printNotice("warning: no peer has the ID %s: 'custody peers' lists them", options.Holder)
 				}
-				records := archive.List(command.Context(), options)
-				if !options.Stranded {
-					records = reportUnconfirmedRecords(records)
-				}
 				newReport := newRecordReport
 				if options.RecordsOnly {
 					newReport = newUncheckedReport
+				}
+				if listsOneLevel {
+					options.Prefix = filetree.NormalizePrefix(options.Prefix)
+					return printLevel(command.Context(), app, archive, options, newReport)
+				}
+				records := archive.List(command.Context(), options)
+				if !options.Stranded {
+					records = reportUnconfirmedRecords(records)
 				}
 				if app.isJSON {
 					return printRecords(app, records, newReport)
@@ -71,6 +77,9 @@ Each holder is asked about its copies, and damage says why a document cannot be 
 	command.Flags().BoolVar(&options.RecordsOnly, "records-only", false, "ask no holder, which is faster; damage is then \"unchecked\" unless the witnesses record one")
 	command.MarkFlagsMutuallyExclusive("stranded", "records-only")
 	command.Flags().Func("holder", "list only the documents of the peer with this `ID`", newPeerIDParser(&options.Holder))
+	command.Flags().BoolVar(&listsOneLevel, "one-level", false, "list only the subdirectories and documents of the directory PREFIX, sorted; without PREFIX, the buckets")
+	command.MarkFlagsMutuallyExclusive("one-level", "stranded")
+	command.MarkFlagsMutuallyExclusive("one-level", "holder")
 	return command
 }
 

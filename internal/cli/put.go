@@ -16,6 +16,7 @@ import (
 	"custody/client"
 	"custody/internal/base/fsutil"
 	"custody/internal/base/units"
+	"custody/internal/frontend/filetree"
 	"custody/internal/protocol"
 )
 
@@ -37,6 +38,7 @@ It replaces the only copy of an existing document. Empty contents, as from a fai
 	}
 	getPrecondition := addPreconditionFlag(command)
 	contentType := command.Flags().String("content-type", "", "media `type` that S3 clients receive with the document")
+	pairs := command.Flags().StringArray("meta", nil, "store the metadata `KEY=VALUE`, which the reading page searches; may be repeated")
 	isForced := command.Flags().Bool("force", false, "let empty contents replace a document that is not empty")
 	awaitsProtection := command.Flags().Bool("wait-protected", false, "return only once parity protects the document, and fail if it cannot")
 	uploadTimeout := command.Flags().Duration("upload-timeout", 0, "remove the chunks of an interrupted upload after this `duration`, from 1s to 24h (default 24h for a file, 1h for a pipe)")
@@ -44,6 +46,16 @@ It replaces the only copy of an existing document. Empty contents, as from a fai
 		options := client.PutOptions{Precondition: getPrecondition(), ContentType: *contentType, UploadTimeout: *uploadTimeout}
 		if timeout := *uploadTimeout; command.Flags().Changed("upload-timeout") && (timeout < protocol.MinUploadTimeout || timeout > protocol.MaxUploadTimeout) {
 			return newUsageError("--upload-timeout is %s, expected 1s to 24h", timeout)
+		}
+		options.Metadata = map[string]string{}
+		for _, pair := range *pairs {
+			key, value, hasValue := strings.Cut(pair, "=")
+			if !hasValue {
+				return newUsageError("--meta is %q, expected KEY=VALUE", pair)
+			}
+			if err := filetree.AddMetadata(options.Metadata, key, value); err != nil {
+				return newUsageError("--meta: %w", err)
+			}
 		}
 		return runPut(command.Context(), app, arguments[0], arguments[1], options, *isForced, *awaitsProtection)
 	}

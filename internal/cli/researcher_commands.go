@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -110,13 +113,23 @@ type recordReport struct {
 	ModifiedAt  time.Time         `json:"modified_at"`
 	ETag        string            `json:"etag"`
 	ContentType string            `json:"content_type,omitempty"`
-	Metadata    map[string]string `json:"metadata,omitempty" table:"-"`
+	Metadata    metadataPairs     `json:"metadata,omitempty"`
 	Damage      string            `json:"damage,omitempty"`
 	CopyDamage  string            `json:"copy_damage,omitempty"` // Why reads decode the document.
 	IsProtected bool              `json:"is_protected"`
 	// The following fields describe a large document. Holder then has only its manifest.
 	ChunkCount       int                `json:"chunk_count,omitempty"`
 	UnreadableRanges []client.ByteRange `json:"unreadable_ranges,omitempty" table:"-"`
+}
+
+type metadataPairs map[string]string
+
+func (m metadataPairs) String() string {
+	var pairs []string
+	for _, key := range slices.Sorted(maps.Keys(m)) {
+		pairs = append(pairs, key+"="+m[key])
+	}
+	return strings.Join(pairs, "; ")
 }
 
 func newRecordReport(record client.Record) recordReport {

@@ -1,8 +1,13 @@
-// Package textfile converts text files, as editors and shells save them, to UTF-8.
+// Package textfile converts text files, as editors and shells save them, to UTF-8, and finds the table in a CSV file.
 package textfile
 
 import (
+	"errors"
+	"fmt"
+	"io"
 	"os"
+	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
@@ -26,4 +31,18 @@ func ReadFile(path string) (string, error) {
 	}
 	text, err := DecodeText(data)
 	return string(text), err
+}
+
+// ReadText returns UTF-8, or UTF-16 with a byte order mark, as a string of at most maxSize bytes whose lines end in LF.
+func ReadText(reader io.Reader, maxSize int64) (string, error) {
+	decoded, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, NewDecoder()), maxSize+1))
+	switch {
+	case err != nil:
+		return "", err
+	case int64(len(decoded)) > maxSize:
+		return "", fmt.Errorf("file exceeds the limit of %d bytes", maxSize)
+	case !utf8.Valid(decoded) || strings.ContainsRune(string(decoded), 0):
+		return "", errors.New("file is not UTF-8 text: save it as UTF-8")
+	}
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(decoded)), nil
 }

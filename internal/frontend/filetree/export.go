@@ -78,7 +78,7 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 		return err
 	}
 	defer root.Close()
-	options.Prefix = normalizePrefix(options.Prefix)
+	options.Prefix = NormalizePrefix(options.Prefix)
 	ctx, stopExport := context.WithCancelCause(ctx)
 	defer stopExport(nil)
 	job := &exporter{ExportOptions: options, id: exportID(drawNamePart()), archive: archive, checker: archive.NewCopyChecker(ctx), root: root, tracker: tracker}

@@ -16,8 +16,8 @@ import (
 	"custody/internal/base/fsutil"
 )
 
-// normalizePrefix makes a prefix denote a directory. The empty prefix denotes the whole archive.
-func normalizePrefix(prefix string) string {
+// NormalizePrefix makes a prefix denote a directory. The empty prefix denotes the whole archive.
+func NormalizePrefix(prefix string) string {
 	if prefix == "" || strings.HasSuffix(prefix, "/") {
 		return prefix
 	}

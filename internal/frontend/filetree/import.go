@@ -40,11 +40,13 @@ type ImportOptions struct {
 	RepairOnly bool
 	// NoWait returns once the documents are stored, without waiting until parity protects them.
 	NoWait bool
+	// Metadata, if not nil, takes precedence over the attribute files of the tree.
+	Metadata *MetadataTable
 }
 
 // Validate checks the options without network access.
 func (o ImportOptions) Validate() error {
-	if err := client.ValidateName(normalizePrefix(o.Prefix) + "*"); err != nil {
+	if err := client.ValidateName(NormalizePrefix(o.Prefix) + "*"); err != nil {
 		return fmt.Errorf("prefix %q is not a valid bucket or bucket/directory: %w", o.Prefix, errors.Unwrap(err))
 	}
 	status, err := os.Stat(o.Directory)
@@ -80,7 +82,7 @@ func Import(ctx context.Context, archive *client.Client, options ImportOptions, 
 	if archive.IsWriteOnly() && options.RepairOnly {
 		return protocol.NewError(client.CodeDenied, "the depositor of a collection cannot repair it: use a writer's profile")
 	}
-	options.Prefix = normalizePrefix(options.Prefix)
+	options.Prefix = NormalizePrefix(options.Prefix)
 	job := &importer{ImportOptions: options, archive: archive, writer: archive.NewBulkWriter(ctx), checker: archive.NewCopyChecker(ctx), tracker: tracker}
 	job.storesEveryFile = options.Force && !options.RepairOnly
 	job.Overwrite, job.replacesUnreachable = options.Overwrite || job.storesEveryFile, options.Force
@@ -380,6 +382,9 @@ func (j *importer) recordConflict(ctx context.Context, item importItem, hasEqual
 	difference, advice := "other contents", "choose another prefix, or as a writer pass --overwrite to replace its only copy"
 	if hasEqualContents {
 		difference = "another content type or other metadata than " + AttributeFileName + " lists"
+		if j.Metadata != nil {
+			difference = "another content type or other metadata than the tree and " + j.Metadata.path + " list"
+		}
 	}
 	if item.Name != j.Prefix+item.Path {
 		difference += fmt.Sprintf(", under the name %+q, which differs only in Unicode normalization (NFC or NFD)", item.Name)

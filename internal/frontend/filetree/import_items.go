@@ -1,6 +1,7 @@
 package filetree
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"strings"
@@ -43,6 +44,7 @@ func (j *importer) collectItems(ctx context.Context, partitions *partitionedPath
 	getSpellings := sync.OnceValue(func() *storedSpellings { return j.listStoredSpellings(ctx) })
 	walk := walker{root: j.Directory, skipsLinks: j.SkipLinks, tracker: j.tracker}
 	walk.onEntry = func(entry treeEntry) error {
+		j.Metadata.applyRow(&entry)
 		item := importItem{entry, j.Prefix + entry.Path}
 		err := client.ValidateName(item.Name)
 		switch {
@@ -67,7 +69,7 @@ func (j *importer) collectItems(ctx context.Context, partitions *partitionedPath
 		}
 		return nil
 	}
-	return walk.walkTree(ctx)
+	return cmp.Or(walk.walkTree(ctx), j.Metadata.checkAllRowsUsed(j.Directory))
 }
 
 // storedSpellings is a listing of the names below a prefix that have other spellings. Each spelling of a name is in another group.

@@ -48,7 +48,7 @@ func Verify(ctx context.Context, archive *client.Client, options VerifyOptions, 
 			return err
 		}
 	}
-	options.Prefix = normalizePrefix(options.Prefix)
+	options.Prefix = NormalizePrefix(options.Prefix)
 	job := &verifier{
 		VerifyOptions: options, archive: archive, tracker: tracker,
 		listed: map[client.ObjectID]bool{}, directories: map[string]bool{}, spellings: newSpellingIndex(options.Directory, options.Prefix),

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode"
 
+	"custody/internal/base/textfile"
 	"custody/internal/protocol"
 )
 
@@ -95,7 +96,7 @@ func findFurtherPeer(text string, followsID bool) string {
 
 // parseLines calls parseLine with the first field and the remainder of each line that has a field.
 func parseLines(reader io.Reader, parseLine func(lineNumber int, first, rest string) error) error {
-	text, err := readText(reader)
+	text, err := textfile.ReadText(reader, maxFileSize)
 	if err != nil {
 		return err
 	}

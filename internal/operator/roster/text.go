@@ -3,19 +3,15 @@ package roster
 
 import (
 	"fmt"
-	"io"
 	"net"
 	"net/netip"
 	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 
-	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
 
-	"custody/internal/base/textfile"
 	"custody/internal/protocol"
 )
 
@@ -25,20 +21,6 @@ const (
 )
 
 var hostNamePattern = regexp.MustCompile(`^[a-z0-9_]([a-z0-9_.-]{0,251}[a-z0-9])?$`)
-
-// readText returns UTF-8, or UTF-16 with a byte order mark, as a string whose lines end in LF.
-func readText(reader io.Reader) (string, error) {
-	decoded, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, textfile.NewDecoder()), maxFileSize+1))
-	switch {
-	case err != nil:
-		return "", err
-	case len(decoded) > maxFileSize:
-		return "", fmt.Errorf("file exceeds the limit of %d bytes", maxFileSize)
-	case !utf8.Valid(decoded) || strings.ContainsRune(string(decoded), 0):
-		return "", fmt.Errorf("file is not UTF-8 text: save it as UTF-8")
-	}
-	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(decoded)), nil
-}
 
 // collapseSpaces trims text and replaces each run of white space by one space.
 func collapseSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }

@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -10,10 +9,9 @@ import (
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
-)
 
-// maxTitleLineCount is the number of lines that may precede the header of a roster.
-const maxTitleLineCount = 10
+	"custody/internal/base/textfile"
+)
 
 const maxNameSize = 255
 
@@ -30,84 +28,50 @@ type Volunteer struct {
 
 // rosterLayout locates the fields of a roster.
 type rosterLayout struct {
-	delimiter       rune
-	headerLineIndex int
-	header          []string
-	unknownIndexes  []int // The columns that must be empty.
-	nameIndex       int
-	domainIndex     int // -1 if there is no such column.
+	header         []string
+	unknownIndexes []int // The columns that must be empty.
+	nameIndex      int
+	domainIndex    int // -1 if there is no such column.
 }
 
 // ParseVolunteers parses a CSV file whose header has a column "name" and optionally one named "domain" or
 // "failure domain". Commas, semicolons or tabs separate the fields. Empty rows are ignored.
 // ignoredColumns must list the title of every other column that has a value, since it may be a misnamed domain.
 func ParseVolunteers(reader io.Reader, ignoredColumns []string) ([]Volunteer, error) {
-	text, err := readText(reader)
+	text, err := textfile.ReadText(reader, maxFileSize)
 	if err != nil {
 		return nil, err
 	}
-	lines := strings.Split(text, "\n")
-	layout, found := findLayout(lines)
-	if !found {
+	table := textfile.FindTable(text, func(title string) bool { return hasTitle(nameTitles, title) })
+	if table == nil {
 		return nil, errors.New(`no header row has a column "name": start the file with the line "name,domain"`)
 	}
+	layout := rosterLayout{header: table.Header, nameIndex: findColumn(table.Header, nameTitles...), domainIndex: findColumn(table.Header, domainTitles...)}
 	if err := layout.classifyColumns(ignoredColumns); err != nil {
-		return nil, fmt.Errorf("line %d: %w", layout.headerLineIndex+1, err)
+		return nil, fmt.Errorf("line %d: %w", table.HeaderLineNumber, err)
 	}
-	clear(lines[:layout.headerLineIndex+1]) // Blank lines keep the line numbers in errors correct.
-	rows := newRowReader(strings.Join(lines, "\n"), layout.delimiter)
 	var volunteers []Volunteer
 	lineNumbers := map[string]int{}
-	for {
-		row, err := rows.Read()
-		if errors.Is(err, io.EOF) {
-			return volunteers, nil
-		} else if err != nil {
-			return nil, err
-		}
-		if isBlank(row) {
-			continue
-		}
-		lineNumber, _ := rows.FieldPos(0)
+	if err := table.VisitRows(func(lineNumber int, row []string) error {
 		volunteer, err := layout.parseRow(row)
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
+			return err
 		}
 		key := GetNameKey(volunteer.Name)
 		if earlier, isDuplicate := lineNumbers[key]; isDuplicate {
-			return nil, fmt.Errorf("line %d: name %q is also on line %d: give each peer its own name", lineNumber, volunteer.Name, earlier)
+			return fmt.Errorf("name %q is also on line %d: give each peer its own name", volunteer.Name, earlier)
 		}
 		lineNumbers[key] = lineNumber
 		volunteers = append(volunteers, volunteer)
+		return nil
+	}); err != nil {
+		return nil, err
 	}
+	return volunteers, nil
 }
-
-func newRowReader(text string, delimiter rune) *csv.Reader {
-	rows := csv.NewReader(strings.NewReader(text))
-	// Trimming white space would merge consecutive tabs.
-	rows.Comma, rows.FieldsPerRecord, rows.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
-	return rows
-}
-
-func isBlank(fields []string) bool { return strings.TrimSpace(strings.Join(fields, "")) == "" }
 
 func isLetterOrDigit(character rune) bool {
 	return unicode.In(character, unicode.Letter, unicode.Digit)
-}
-
-func findLayout(lines []string) (rosterLayout, bool) {
-	for lineIndex, line := range lines[:min(len(lines), maxTitleLineCount+1)] {
-		for _, delimiter := range ",;\t" {
-			header, _ := newRowReader(line, delimiter).Read() // A malformed line is not the header.
-			if nameIndex := findColumn(header, nameTitles...); nameIndex >= 0 {
-				return rosterLayout{
-					delimiter: delimiter, headerLineIndex: lineIndex, header: header,
-					nameIndex: nameIndex, domainIndex: findColumn(header, domainTitles...),
-				}, true
-			}
-		}
-	}
-	return rosterLayout{}, false
 }
 
 func findColumn(header []string, titles ...string) int {
@@ -146,12 +110,8 @@ func ParseName(text string) (string, error) {
 }
 
 func (l *rosterLayout) parseRow(row []string) (volunteer Volunteer, err error) {
-	if len(row) > len(l.header) && !isBlank(row[len(l.header):]) {
-		return volunteer, fmt.Errorf("row has %d fields and the header has %d: quote a field that contains %q", len(row), len(l.header), l.delimiter)
-	}
-	row = append(row, make([]string, max(len(l.header)-len(row), 0))...)
 	for _, index := range l.unknownIndexes {
-		if title := collapseSpaces(l.header[index]); !isBlank(row[index : index+1]) {
+		if title := collapseSpaces(l.header[index]); !textfile.IsBlank(row[index]) {
 			return volunteer, fmt.Errorf(`unknown column %q: rename it to "domain" if it is the failure domain, or pass --ignore-column %[1]q`, title)
 		}
 	}
