@@ -125,6 +125,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Dashboard](dashboard.md)
 - [The volunteer's page](volunteer-page.md)
 - [The reading page](reading-page.md)
+- [Metadata from a spreadsheet, and commands on directories](metadata-and-directories.md)
 - [Auditing a rotating archive](audit.md)
 - [Creating 12,000 founding peers](archive-creation.md)
 - [How `custody danger` reaches the peer](local-control.md)

@@ -36,7 +36,7 @@ const devInstructions = `%d peers are running, with logs in %s. Try, in another 
   custody history demo/hello.txt
   custody status --profile %s
 
-S3 gateway  %[5]s (settings: custody s3-config --endpoint %[5]s)
+S3 gateway  %[5]s (also the reading page; keys and settings: custody s3-config --endpoint %[5]s)
 Dashboard   %[6]s
 
 ready: Ctrl-C stops everything`
