@@ -167,6 +167,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Two runs on 100 machines](hundred-machines.md)
 - [The run on 1,000 machines](thousand-machines.md)
 - [Storms and splits at 12,000 peers](twelve-thousand-peers.md)
+- [Where the time goes at full scale](where-the-time-goes.md)
 - [1,440 peers in three regions](three-regions.md)
 
 ## Bugs

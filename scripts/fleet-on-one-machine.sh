@@ -41,19 +41,12 @@ run_everywhere() {
   return $status
 }
 
-# The verify step of fleet-run.sh, with 8 reads in flight instead of 1.
-read_back() {
-  run_on "$1" "$binary" bench --profile "$archive/admin.toml" --seed "$seed" --objects "$object_count" --sizes 4k --shard "$1/$machine_count" \
-    --state "$directory/$1/bench.state" --out "$directory/output/$1/verify.result" --expect-faults \
-    --phases verify --verify 0.05 --concurrency 8 >"$directory/$1/verify.log" 2>&1
-}
-
-# Prints "object transfer peer" for each copy on the disks of the peers that have not been removed.
+# Prints "object transfer peer" for each copy of a document on the disks of the peers that have not been removed.
 list_copies() {
   local path
   for path in "$directory/$1"/peers/*; do
     [[ -f $directory/$1/logs/${path##*/}.removed ]] && continue
-    "$binary" inspect --data-dir "$path" --json | sed -E "s|.*\"object_id\":\"([^\"]*)\",\"transfer_id\":\"?([0-9]+).*|\1 \2 $1/${path##*/}|"
+    "$binary" inspect --data-dir "$path" --json | sed -nE "/\"kind\":\"parity\"/!s|.*\"object_id\":\"([^\"]*)\".*\"transfer_id\":\"?([0-9]+).*|\1 \2 $1/${path##*/}|p"
   done >"$directory/$1/copies"
 }
 
@@ -93,6 +86,8 @@ until run_admin ls >/dev/null 2>&1; do sleep 1; done
 report "$((12 * machine_count)) peers run; seed $seed"
 run_everywhere run_step load
 report "$object_count objects are stored"
+run_everywhere run_step protect
+report "they are protected"
 
 start=$((EPOCHSECONDS + 10))
 alert_at=$((start + 20)) split_at=$((start + 70)) heal_at=$((start + 140))
@@ -146,14 +141,15 @@ done
 wait $churn_pid || report "a step of the churn failed; see churn.log"
 wait $load_pid || violations+=("a load generator failed")
 report "the load has ended"
-run_everywhere read_back || violations+=("the read-back failed")
+cat "$directory"/output/*/departed >"$directory/departed" 2>/dev/null || true
+run_everywhere run_step verify 0.05 "$directory/departed" || violations+=("the read-back failed")
 run_everywhere run_step audit || violations+=("the audit failed")
 report "the audit has ended"
 run_admin settings set rotation=paused >/dev/null
 sleep 15
 scan_disks final
 spare_count=$(count_spares <"$directory/final.scan")
-removed_count=$(cat "$directory"/output/*/events | awk '$2 == "removed" { count += $4 } END { print count + 0 }')
+removed_count=$(wc -l <"$directory/departed")
 report "the disks have $(wc -l <"$directory/final.scan") copies, of which $spare_count are spare; the removed peers took $removed_count"
 ((spare_count == 0)) || violations+=("$spare_count spare copies at the end")
 (($(wc -l <"$directory/final.scan") + removed_count >= object_count)) || violations+=("the disks lack more copies than the removed peers took")

@@ -13,11 +13,15 @@
 #   create                  creates this machine's data directories
 #   start                   starts each peer that is neither running nor removed
 #   load                    stores this machine's share of the objects
+#   protect                 waits until this machine's share of the groups has no unprotected document
 #   run START END           reads, writes and samples
 #   churn START END         kills peers; half return after 45 s, and new peers replace the rest
 #   switch-off END          kills each peer as soon as it logs that its evacuation is complete
-#   verify SHARE            reads back that share of this machine's objects, and every overwritten one
+#   verify SHARE FILE       reads back that share of this machine's objects, every overwritten one, and those in FILE,
+#                           which concatenates the output files "departed" of all machines; no read may be refused
 #   audit                   audits this machine's share of the groups and peers
+#   sample END              records the machine's processor, disk and network counters every 2 s
+#   profile NAME SECONDS    records the processor profile of three peers
 set -euo pipefail
 archive_directory=$(dirname "$1") machine_index=$2 host=$3 data_directory=$4 output_directory=$5 step=$6
 # shellcheck source=/dev/null
@@ -25,7 +29,8 @@ source "$1"
 shift 6
 peers_directory=$data_directory/peers logs_directory=$data_directory/logs
 export XDG_CACHE_HOME=$data_directory/cache
-first_joiner_port=9000
+profile=$data_directory/generator.toml
+first_joiner_port=9000 first_metrics_port=7000 profiled_peer_count=3
 return_delay=45
 
 record_event() { echo "$(date +%s.%3N) $*" >>"$output_directory/events"; }
@@ -35,7 +40,7 @@ sleep_until() { sleep "$(($1 > EPOCHSECONDS ? $1 - EPOCHSECONDS : 0))"; }
 is_running() { [[ -f $logs_directory/$1.pid ]] && grep -qsaF "$peers_directory/$1" "/proc/$(<"$logs_directory/$1.pid")/cmdline"; }
 
 start_peer() {
-  "$binary" peer --data-dir "$peers_directory/$1" >>"$logs_directory/$1.log" 2>&1 </dev/null &
+  "$binary" peer --data-dir "$peers_directory/$1" "${@:2}" >>"$logs_directory/$1.log" 2>&1 </dev/null &
   echo $! >"$logs_directory/$1.pid"
 }
 
@@ -54,17 +59,58 @@ remove_peer() {
 
 run_bench() {
   ((machine_index < shard_count)) || return 0
-  local name=$1
+  local name=$1 status=0
   shift
-  "$binary" bench --profile "$archive_directory/admin.toml" --seed "$seed" --objects "$object_count" --sizes "$sizes" \
+  # Clients with one identity would share their contacts.
+  [[ -f $profile ]] || "$binary" invite --profile "$archive_directory/admin.toml" --role admin --out "$profile" >/dev/null
+  record_event begin "$name"
+  "$binary" bench --profile "$profile" --seed "$seed" --objects "$object_count" --sizes "$sizes" \
     --shard "$machine_index/$shard_count" --state "$data_directory/bench.state" --out "$output_directory/$name.result" \
-    --expect-faults "$@" >"$data_directory/$name.log" 2>&1
+    "$@" >"$data_directory/$name.log" 2>&1 || status=$?
+  record_event end "$name" $status
+  return $status
+}
+
+start_peers() {
+  local name index=0
+  for name in $(list_peers); do
+    local flags=()
+    ((index >= profiled_peer_count)) || flags=(--metrics "127.0.0.1:$((first_metrics_port + index))")
+    is_running "$name" || start_peer "$name" "${flags[@]}"
+    ((++index))
+  done
+}
+
+# A peer that has been killed or restarted has no profile.
+record_profiles() {
+  local index
+  for ((index = 0; index < profiled_peer_count; index++)); do
+    curl -sf -o "$output_directory/$1-$index.pprof" "http://127.0.0.1:$((first_metrics_port + index))/debug/pprof/profile?seconds=$2" &
+  done
+  wait
+}
+
+# Each line has the time; the machine's user, system, idle, iowait, interrupt and steal ticks; the ticks of the peers and of the
+# load generator that are running; the bytes sent; and the bytes and busy milliseconds of the disks.
+sample_machine() {
+  while ((EPOCHSECONDS < $1)); do
+    cat /proc/[0-9]*/stat 2>/dev/null | awk -v time="$EPOCHREALTIME" -v peer_pids="$(cat "$logs_directory"/*.pid)" '
+      BEGIN { split(peer_pids, pids); for (i in pids) is_peer[pids[i]] = 1 }
+      FILENAME == "/proc/stat" { if ($1 == "cpu") cpu = $2 + $3 " " $4 " " $5 " " $6 " " $7 + $8 " " $9; next }
+      FILENAME == "/proc/net/dev" { if ($1 ~ /:$/ && $1 != "lo:" && $10 > sent) sent = $10; next }
+      FILENAME == "/proc/diskstats" { if ($3 ~ /^([sv]d[a-z]|nvme.n.)$/) { written += 512 * $10; busy += $13 }; next }
+      $2 ~ /custody/ { ticks[$1 in is_peer] += $14 + $15 }
+      END { printf "%.1f %s %.0f %.0f %.0f %.0f %.0f\n", time, cpu, ticks[1], ticks[0], sent, written, busy }' - /proc/stat /proc/net/dev /proc/diskstats || true
+    sleep 2
+  done >>"$output_directory/samples"
 }
 
 replace_peer() {
   local name=joiner-$2 port=$((first_joiner_port + $2))
   remove_peer "$1"
-  record_event removed "$1" "$("$binary" inspect --data-dir "$peers_directory/$1" --json | wc -l)"
+  "$binary" inspect --data-dir "$peers_directory/$1" --json >"$data_directory/$1.copies"
+  record_event removed "$1" "$(wc -l <"$data_directory/$1.copies")"
+  sed -nE '/"kind":"document"/s/.*"object_id":"([^"]*)".*/\1/p' "$data_directory/$1.copies" >>"$output_directory/departed"
   "$binary" invite --profile "$archive_directory/admin.toml" --role peer --domain "$host" --out "$data_directory/$name.invitation"
   "$binary" join --invite "$data_directory/$name.invitation" --data-dir "$peers_directory/$name" --listen ":$port" --advertise "$host:$port"
   start_peer "$name"
@@ -97,9 +143,9 @@ switch_off_empty_peers() {
       name=$(basename "$path" .log)
       [[ -f $logs_directory/$name.removed ]] && continue
       remove_peer "$name"
-      grep 'evacuation' "$path" >>"$output_directory/evacuations"
       record_event switched-off "$name" "$("$binary" inspect --data-dir "$peers_directory/$name" --json | wc -l)"
     done < <(grep -l 'evacuation complete' "$logs_directory"/*.log)
+    grep -h 'msg="evacuation' "$logs_directory"/*.log >"$output_directory/evacuations" || true
     sleep 1
   done
 }
@@ -109,15 +155,18 @@ case $step in
     "$binary" host --dir "$data_directory" --bundle "$archive_directory/founders.bundle" --address "$host" --create-only
     mkdir -p "$logs_directory"
     ;;
-  start) for name in $(list_peers); do is_running "$name" || start_peer "$name"; done ;;
+  start) start_peers ;;
   load) run_bench load --phases load --load "$load_mode" ;;
+  protect) run_bench protect --phases protect ;;
   run)
-    run_bench run --phases run --start "$1" --warmup 0s --duration "$(($2 - $1))s" --interval 5s --reads "$read_rate" --writes "$write_rate"
+    run_bench run --phases run --expect-faults --start "$1" --warmup 0s --duration "$(($2 - $1))s" --interval 5s --reads "$read_rate" --writes "$write_rate"
     ;;
   churn) run_churn "$1" "$2" ;;
   switch-off) switch_off_empty_peers "$1" ;;
-  verify) run_bench verify --phases verify --verify "$1" --concurrency 1 ;;
-  audit) run_bench audit --phases audit ;;
+  verify) run_bench verify --phases verify --verify "$1" --verify-objects "$2" --concurrency 8 ;;
+  audit) run_bench audit --phases audit --expect-faults ;;
+  sample) sample_machine "$1" ;;
+  profile) record_profiles "$1" "$2" ;;
   *)
     echo "unknown step '$step'" >&2
     exit 2

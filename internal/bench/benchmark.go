@@ -100,7 +100,7 @@ func (b *benchmark) runPhases(ctx context.Context, profilePath, cacheDirectory s
 		}
 	}
 	runners := map[Phase]func(context.Context) error{
-		PhaseLoad: b.loadObjects, PhaseRun: b.runWorkload, PhaseVerify: b.readObjectsBack, PhaseAudit: b.auditArchive,
+		PhaseLoad: b.loadObjects, PhaseProtect: b.waitForProtection, PhaseRun: b.runWorkload, PhaseVerify: b.readObjectsBack, PhaseAudit: b.auditArchive,
 	}
 	for _, phase := range AllPhases {
 		if !b.hasPhase(phase) {

@@ -12,14 +12,15 @@ type Phase string
 
 // The phases.
 const (
-	PhaseLoad   Phase = "load"   // Stores the objects, and fragments the archive.
-	PhaseRun    Phase = "run"    // Reads and writes during rotation, and records the time series.
-	PhaseVerify Phase = "verify" // Reads the objects back.
-	PhaseAudit  Phase = "audit"  // Compares the records with the disks. It needs the administrator's profile.
+	PhaseLoad    Phase = "load"    // Stores the objects, and fragments the archive.
+	PhaseProtect Phase = "protect" // Waits until the shard's groups have protected their documents.
+	PhaseRun     Phase = "run"     // Reads and writes during rotation, and records the time series.
+	PhaseVerify  Phase = "verify"  // Reads the objects back.
+	PhaseAudit   Phase = "audit"   // Compares the records with the disks. It needs the administrator's profile.
 )
 
 // AllPhases lists the phases in the order in which they run.
-var AllPhases = []Phase{PhaseLoad, PhaseRun, PhaseVerify, PhaseAudit}
+var AllPhases = []Phase{PhaseLoad, PhaseProtect, PhaseRun, PhaseVerify, PhaseAudit}
 
 // Config describes one invocation of a benchmark.
 type Config struct {
@@ -46,6 +47,8 @@ type Config struct {
 	HouseholdUploadShare, HouseholdDownloadShare float64
 	// VerifyShare of the objects that were written only once are read back. All others always are.
 	VerifyShare float64
+	// VerifyListPath, if not empty, is a file with the IDs of further objects to read back, separated by white space.
+	VerifyListPath string
 	// ExpectsFaults permits overdue objects during the run, and unreachable holders after it.
 	ExpectsFaults bool
 

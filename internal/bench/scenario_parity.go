@@ -13,13 +13,6 @@ import (
 	"custody/internal/protocol"
 )
 
-const (
-	// A group's repair reads a fifth of its bytes in an epoch, and rebuilding a third of its documents reads eight shards for each.
-	maxParityEpochCount = 20
-	// statusPollInterval is the pause between sweeps that ask every group for all its holders.
-	statusPollInterval = time.Second
-)
-
 // The stages of ScenarioParityCost, which NewReport compares.
 const (
 	stageWithParity    = "with_parity"
@@ -94,42 +87,11 @@ func (s *scenario) waitUntilProtected(ctx context.Context) error {
 	if !s.client.UsesParity() {
 		return nil
 	}
-	err := s.waitForParity(ctx, func(statuses []*protocol.GroupStatus) error {
-		for id, status := range statuses {
-			if status.Parity.UnprotectedCount > 0 && status.Parity.Obstacle == protocol.ObstacleNone {
-				return fmt.Errorf("group %d has %d unprotected documents", id, status.Parity.UnprotectedCount)
-			}
-		}
-		return nil
-	})
+	err := s.waitForProtection(ctx)
 	if err == nil {
 		s.addFigure("all_protected_after_load_seconds", time.Since(s.result.Load.End).Seconds())
 	}
 	return err
-}
-
-// waitForParity waits until check accepts the statuses of all groups.
-func (s *scenario) waitForParity(ctx context.Context, check func([]*protocol.GroupStatus) error) error {
-	deadline := time.Now().Add(recoveryTimeout + maxParityEpochCount*s.admin.GetSettings().GetEpoch())
-	for {
-		statuses, err := s.collectGroupStatuses(ctx)
-		if err == nil {
-			err = check(statuses)
-		}
-		if err == nil || time.Now().After(deadline) || concurrency.SleepFor(ctx, statusPollInterval) != nil {
-			return err
-		}
-	}
-}
-
-// collectGroupStatuses returns the status of each group, with its holders. Beside an error, those of the groups that have failed are nil.
-func (s *scenario) collectGroupStatuses(ctx context.Context) ([]*protocol.GroupStatus, error) {
-	statuses := make([]*protocol.GroupStatus, s.admin.GetArchive().GroupCount)
-	failures := make([]error, len(statuses))
-	concurrency.VisitIndexes(ctx, len(statuses), pollConcurrency, func(index int) {
-		_, statuses[index], failures[index] = s.admin.GetGroupStatus(ctx, protocol.GroupID(index), protocol.GetGroupStatus{IncludeHolders: true})
-	})
-	return statuses, errors.Join(ctx.Err(), errors.Join(failures...))
 }
 
 func sumHolderLoads(getCount func(protocol.HolderLoad) int64, statuses ...*protocol.GroupStatus) (sum int64) {

@@ -4,11 +4,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"custody/client"
 	"custody/internal/base/concurrency"
+	"custody/internal/base/textfile"
 	"custody/internal/operator/admin"
 )
 
@@ -47,6 +50,11 @@ func (b *benchmark) readObjectsBack(ctx context.Context) error {
 	if err := b.pauseLocalRotation(ctx); err != nil {
 		return err
 	}
+	listed, err := b.readVerifyList()
+	if err != nil {
+		return err
+	}
+	var listedCount atomic.Int64
 	var counter operationCounter
 	var mutex sync.Mutex
 	var refused []readBack
@@ -67,7 +75,9 @@ func (b *benchmark) readObjectsBack(ctx context.Context) error {
 	}
 	concurrency.VisitIndexes(ctx, b.objectCount, b.Concurrency, func(rank int) {
 		index := b.Shard.getIndex(rank)
-		if !b.oracle.hasWrites(index) && b.Dataset.drawFraction(index, drawReadBack) >= b.VerifyShare {
+		if len(listed) > 0 && listed[b.client.GetObjectID(b.Dataset.GetName(index))] {
+			listedCount.Add(1)
+		} else if !b.oracle.hasWrites(index) && b.Dataset.drawFraction(index, drawReadBack) >= b.VerifyShare {
 			return
 		}
 		result := attemptRead(index)
@@ -96,8 +106,31 @@ func (b *benchmark) readObjectsBack(ctx context.Context) error {
 	for _, read := range refused {
 		b.recordResult(read.result, &counter)
 	}
+	if b.VerifyListPath != "" {
+		b.ReportProgress("the read-back included %d of the %d listed objects; the others are not of this shard", listedCount.Load(), len(listed))
+	}
 	b.result.ReadBack, b.result.RefusedFirstReadBacks = *counter.takeOperations(), firstRefusals
 	return ctx.Err()
+}
+
+// readVerifyList returns the set of objects in the file at VerifyListPath.
+func (b *benchmark) readVerifyList() (map[client.ObjectID]bool, error) {
+	listed := map[client.ObjectID]bool{}
+	if b.VerifyListPath == "" {
+		return listed, nil
+	}
+	text, err := textfile.ReadFile(b.VerifyListPath)
+	if err != nil {
+		return nil, err
+	}
+	for field := range strings.FieldsSeq(text) {
+		var id client.ObjectID
+		if err := id.UnmarshalText([]byte(field)); err != nil {
+			return nil, fmt.Errorf("%s: %w", b.VerifyListPath, err)
+		}
+		listed[id] = true
+	}
+	return listed, nil
 }
 
 // auditArchive is the audit phase.

@@ -117,6 +117,7 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&config.WriteRate, "writes", 30, "Zipf overwrites per second over all shards")
 	flags.Float64Var(&config.HotReadRate, "hot-reads", 0, "additional reads per second of one document of the mean size, by 64 clients")
 	flags.Float64Var(&config.VerifyShare, "verify", 1, "`share` of the objects, 0 to 1, to read back; overwritten ones always are")
+	flags.StringVar(&config.VerifyListPath, "verify-objects", "", "`file` with the IDs of further objects to read back")
 
 	flags.StringVar((*string)(&config.Scenario), "scenario", "", "faults to inject; see above")
 	flags.BoolVar(&o.archive.UsesPacketFilter, "packet-filter", false, "cut links by dropping packets; see above")
@@ -124,7 +125,7 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.Var(&o.uplink, "uplink", "link limit in the evacuation scenario")
 
 	flags.TextVar(&config.Shard, "shard", bench.WholeArchive, "this machine's share, as `index/count`")
-	flags.StringSliceVar(&o.phases, "phases", []string{"load", "run", "verify", "audit"}, "phases to run")
+	flags.StringSliceVar(&o.phases, "phases", []string{"load", "run", "verify", "audit"}, "phases to run; protect, after load, waits for parity")
 	flags.StringVar(&o.start, "start", "", "`time` at which the run phase begins, in RFC 3339 or seconds since 1970")
 	flags.BoolVar(&config.ExpectsFaults, "expect-faults", false, "accept overdue objects during the run, and unreachable holders after it")
 	flags.StringVar(&config.StatePath, "state", "", "`file` that carries the acknowledged writes from one phase to the next")

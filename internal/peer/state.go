@@ -118,7 +118,12 @@ func (p *Peer) logEvacuation() {
 		return
 	}
 	p.logger.Info("evacuation started", "copy_count", p.node.Holder.GetStatus().CopyCount, "replica_count", p.node.Witness.GetStatus().ReplicaCount)
+	hasDocuments := true
 	p.evacuationTimer = p.host.Reactor.RunAfter(0, func() {
+		if status := p.node.Holder.GetStatus(); hasDocuments && status.CopyCount == status.ParityCount {
+			hasDocuments = false
+			p.logger.Info("evacuation has handed off the listed documents", "parity_count", status.ParityCount)
+		}
 		switch {
 		case p.tableSaver.isReductionDue():
 			p.tableSaver.runAfterSave(func() {
