@@ -24,8 +24,8 @@ type controlConnection struct {
 	startedAt     time.Time
 	lastTrafficAt time.Time // The last arrival or keepalive.
 	retainedAt    time.Time // The last call of RetainConnection.
-	// unansweredPingAt is the time of the first Ping call since the last arrival. Zero if there is none.
-	unansweredPingAt time.Time
+	// arrivalDeadline is when the calls since the last arrival show a splice to be broken. Zero if there are none.
+	arrivalDeadline time.Time
 
 	queue          sendQueue
 	owedReplyCount int  // Requests that arrived and have no reply yet.
@@ -72,7 +72,7 @@ func (c *controlConnection) readFrames() error {
 func (c *controlConnection) recordArrivals(envelopes []protocol.Envelope) {
 	c.endpoint.mutex.Lock()
 	c.lastUsed = time.Now()
-	c.lastTrafficAt, c.unansweredPingAt = c.lastUsed, time.Time{}
+	c.lastTrafficAt, c.arrivalDeadline = c.lastUsed, time.Time{}
 	for _, envelope := range envelopes {
 		if envelope.IsReply && c.queue.callCount > 0 {
 			c.queue.callCount--

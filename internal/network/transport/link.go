@@ -97,15 +97,17 @@ func (e *Endpoint) sendOnLinkLocked(peer protocol.PeerID, l *link, envelope prot
 	}
 }
 
-// checkSpliceLocked runs before envelope is sent. It drains c if nothing has arrived for StallTimeout after a Ping call.
+// checkSpliceLocked runs before envelope is sent. It drains c if nothing has arrived since a call, for its timeout and for StallTimeout.
 // RetransmissionTimeout cannot detect the failure of the remote leg, because the relay acknowledges the bytes.
 func (c *controlConnection) checkSpliceLocked(envelope protocol.Envelope) {
-	if c.unansweredPingAt.IsZero() {
-		if _, isPing := envelope.Body.Message.(*protocol.Ping); isPing && envelope.Call != 0 {
-			c.unansweredPingAt = time.Now()
-		}
-	} else if time.Since(c.unansweredPingAt) >= c.endpoint.config.StallTimeout {
+	now := time.Now()
+	if !c.arrivalDeadline.IsZero() && !now.Before(c.arrivalDeadline) {
 		c.drainLocked()
+	} else if envelope.Call != 0 {
+		deadline := now.Add(max(envelope.Timeout, c.endpoint.config.StallTimeout))
+		if c.arrivalDeadline.IsZero() || deadline.Before(c.arrivalDeadline) {
+			c.arrivalDeadline = deadline
+		}
 	}
 }
 

@@ -17,8 +17,8 @@ func TestLinkReplacesOnlyASpliceWithAnUnansweredPing(t *testing.T) {
 		client.mutex.Lock()
 		defer client.mutex.Unlock()
 		c := client.links[peer].current
-		if !c.unansweredPingAt.IsZero() {
-			c.unansweredPingAt = c.unansweredPingAt.Add(-client.config.StallTimeout)
+		if !c.arrivalDeadline.IsZero() {
+			c.arrivalDeadline = c.arrivalDeadline.Add(-client.config.StallTimeout)
 		}
 		return c
 	}
@@ -39,6 +39,24 @@ func TestLinkReplacesOnlyASpliceWithAnUnansweredPing(t *testing.T) {
 		sendLateReply()
 		if reply := receiveValue(t, client.arrivals); reply.Call != 3 {
 			t.Errorf("received the reply to call %d, expected 3", reply.Call)
+		}
+	}
+}
+
+func TestLinkReplacesASpliceThatIsSilentForTheTimeoutOfAnyCall(t *testing.T) {
+	t.Parallel()
+	archive := newTestArchive(t)
+	holder, client := archive.startOutboundOnlyPeer(2, archive.startPeer(1, Options{})), archive.createClient(Options{})
+	testassert.RequireNoError(t, client.callEcho(holder.id))
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	c, stallTimeout := client.links[holder.id].current, client.config.StallTimeout
+	request := protocol.Envelope{Call: 2, Body: protocol.Payload{Message: &protocol.GetPeerStatus{}}, Timeout: 2 * stallTimeout}
+	c.checkSpliceLocked(request)
+	for silenceCount := 1; silenceCount <= 2; silenceCount++ {
+		c.arrivalDeadline = c.arrivalDeadline.Add(-stallTimeout)
+		if c.checkSpliceLocked(request); c.isDraining() != (silenceCount == 2) {
+			t.Errorf("isDraining is %t after %d stall timeouts, expected true only after the call's timeout of 2", c.isDraining(), silenceCount)
 		}
 	}
 }
