@@ -17,9 +17,10 @@ const tablePageRowCount = 1000
 
 // column is one field of a struct in text output.
 type column struct {
-	name   string
-	index  []int
-	isSize bool
+	name      string
+	index     []int
+	isSize    bool
+	omitsZero bool
 }
 
 // getColumns returns the exported fields that have a json name, including those of embedded structs.
@@ -27,10 +28,10 @@ type column struct {
 func getColumns(structType reflect.Type) []column {
 	var columns []column
 	for _, field := range reflect.VisibleFields(structType) {
-		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
 		style := field.Tag.Get("table")
 		if name != "" && name != "-" && style != "-" {
-			columns = append(columns, column{name: name, index: field.Index, isSize: style == "size"})
+			columns = append(columns, column{name: name, index: field.Index, isSize: style == "size", omitsZero: options == "omitzero"})
 		}
 	}
 	return columns
@@ -38,6 +39,9 @@ func getColumns(structType reflect.Type) []column {
 
 func (c column) formatCell(row reflect.Value) string {
 	value := row.FieldByIndex(c.index)
+	if c.omitsZero && value.IsZero() {
+		return "-"
+	}
 	if c.isSize {
 		return value.Convert(reflect.TypeFor[units.Size]()).Interface().(units.Size).String()
 	}

@@ -13830,8 +13830,8 @@ func (z *ParitySnapshot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ParityStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt64(o, z.StripeCount)
 	o = msgp.AppendInt64(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
@@ -13843,6 +13843,7 @@ func (z *ParityStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.DerivedByteCount)
 	o = msgp.AppendUint8(o, uint8(z.Obstacle))
 	o = msgp.AppendInt64(o, z.AwaitingConsentCount)
+	o = msgp.AppendInt64(o, z.WeakCount)
 	return
 }
 
@@ -13947,6 +13948,14 @@ func (z *ParityStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WeakCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WeakCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13961,7 +13970,7 @@ func (z *ParityStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ParityStatus) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

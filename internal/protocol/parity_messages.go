@@ -214,7 +214,7 @@ type ParityStatus struct {
 	StripeCount int64
 	ObjectCount int64 // Of parity objects, which no other count of a GroupStatus includes.
 	ByteCount   int64
-	// UnprotectedCount is the number of documents that are in no established stripe.
+	// UnprotectedCount is the number of documents without Record.IsProtected.
 	UnprotectedCount int64
 	// DegradedStripeCount is the number of stripes that are due for repair.
 	DegradedStripeCount int64
@@ -227,4 +227,6 @@ type ParityStatus struct {
 	Obstacle           ParityObstacle
 	// AwaitingConsentCount is the number of unrecovered documents that RecordProgress.AcceptsDecoded would make readable.
 	AwaitingConsentCount int64
+	// WeakCount is the part of UnprotectedCount that has an established stripe, of which too much is lost, released, or on one holder.
+	WeakCount int64
 }

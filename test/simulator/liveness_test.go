@@ -83,14 +83,16 @@ func TestSlowReceiverDoesNotDelayRotationPastGracePeriod(t *testing.T) {
 	t.Parallel()
 	size := spareShape
 	size.peerCount = 9
-	runScript(t, size, func(c *cluster) {
-		c.loadObjects(16 << 20)
-		others := c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) && h != c.getHolder(c.objects[0]) })
-		others[0].downlink.rate, others[1].downlink.rate = 125_000, 10_000
-		for range 4 {
-			c.waitForRotation()
-		}
-	})
+	for _, size.Parity = range []bool{false, true} { // The only fast receiver may be the encoder of the document's parity.
+		runScript(t, size, func(c *cluster) {
+			c.loadObjects(16 << 20)
+			others := c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) && h != c.getHolder(c.objects[0]) })
+			others[0].downlink.rate, others[1].downlink.rate = 125_000, 10_000
+			for range 4 {
+				c.waitForRotation()
+			}
+		})
+	}
 }
 
 func TestSlowdownThatHasEndedDelaysNoHandoff(t *testing.T) {

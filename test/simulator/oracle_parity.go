@@ -282,7 +282,7 @@ func (c *cluster) checkRepairs() error {
 		if c.isLost(object) && c.isDecodable(id) {
 			return fmt.Errorf("document %s of peer %s is lost and decodable, but was not rebuilt", id, object.record.GetHolder())
 		}
-		if !c.isLost(object) && !state.GetStripes().IsProtected(state.GetRecords().FindObject(id)) {
+		if !c.isLost(object) && !state.GetStripes().HasEstablishedStripe(state.GetRecords().FindObject(id)) {
 			return fmt.Errorf("document %s is in no established stripe", id)
 		}
 	}

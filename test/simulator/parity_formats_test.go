@@ -30,7 +30,8 @@ func TestParityStartsBesideAnOutdatedHolder(t *testing.T) {
 		c.orderFormatEverywhere()
 		c.waitForRaise()
 		c.waitForCondition(2*c.epoch, "the documents of the upgraded peers are protected", func() bool {
-			return c.getCommittedParityStatus().UnprotectedCount == int64(countKind(protocol.KindDocument, outdated))
+			status := c.getCommittedParityStatus()
+			return status.UnprotectedCount-status.WeakCount == int64(countKind(protocol.KindDocument, outdated))
 		})
 		c.setRotationPaused(false)
 		c.waitForFullProtection(12)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/protocol"
 )
 
@@ -97,15 +98,27 @@ func TestDocumentIsNotCalledProtectedIfOneHolderCanTakeItsStripe(t *testing.T) {
 		c.storeObjectAt(0)
 		c.RunFor(6 * c.epoch)
 		reply := c.awaitProtection(c.objects[0])
-		stripes, counts := c.listStripes(), map[*host]int{}
-		c.assertTrue(len(stripes) == 1 && stripes[0].IsEstablished, "the stripes are %+v, expected one that is established", stripes)
-		for _, h := range c.listShardHolders(stripes[0]) {
+		listed, counts := c.listStripes(), map[*host]int{}
+		c.assertTrue(len(listed) == 1 && listed[0].IsEstablished, "the stripes are %+v, expected one that is established", listed)
+		for _, h := range c.listShardHolders(listed[0]) {
 			counts[h]++
 		}
 		fullestCount := max(counts[holders[0]], counts[holders[1]])
 		c.assertTrue(fullestCount > protocol.SpareShardCount, "the fullest holder has %d shards, so the test shows nothing", fullestCount)
 		c.assertTrue(reply.States[0] == protocol.ProtectionPending && reply.Obstacle == protocol.ObstacleTooFewPeers, "the reply is %+v, expected too few peers", reply)
+		status := c.queryParityStatus()
+		c.assertTrue(status.UnprotectedCount == 1 && status.WeakCount == 1, "the status is %+v, expected one unprotected document in a weak stripe", status)
 	})
+}
+
+// survivesAnyHolder counts the shards of an established stripe itself.
+func (c *cluster) survivesAnyHolder(stripe *stripes.Stripe) bool {
+	holders, counts, fullestCount := c.listShardHolders(stripe), map[*host]int{}, 0
+	for _, h := range holders {
+		counts[h]++
+		fullestCount = max(fullestCount, counts[h])
+	}
+	return stripe.IsEstablished && len(holders)-fullestCount >= stripe.ColumnSlots.CountSlots()
 }
 
 func TestGroupNamesWhatKeepsItFromProtecting(t *testing.T) {
@@ -134,7 +147,9 @@ func TestGroupNamesWhatKeepsItFromProtecting(t *testing.T) {
 				c.storeObjectAt(0)
 				c.RunFor(2 * c.epoch)
 				reply, status := c.awaitProtection(c.objects[0]), c.queryParityStatus()
-				c.assertTrue(reply.Obstacle == test.expected && status.Obstacle == test.expected && (reply.States[0] == protocol.ProtectionComplete) == test.expectsProtection &&
+				isProtected := slices.ContainsFunc(c.listStripes(), c.survivesAnyHolder)
+				c.assertTrue(reply.Obstacle == test.expected && status.Obstacle == test.expected && (isProtected || !test.expectsProtection) &&
+					(reply.States[0] == protocol.ProtectionComplete) == isProtected && (status.UnprotectedCount == 0) == isProtected &&
 					(status.StripeCount > 0) == test.expectsStripes, "reply %+v and status %+v, expected %+v", reply, status, test)
 				for _, h := range c.hosts {
 					h.disk.quota = 0

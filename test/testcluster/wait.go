@@ -87,7 +87,7 @@ func (c *Cluster) WaitForFullStrength() {
 func (c *Cluster) WaitForProtection() {
 	c.t.Helper()
 	c.WaitForSurvey("parity protects every document", func(survey *admin.Survey) bool {
-		return survey.Status.GroupsWithoutMajority == 0 && survey.Status.ObjectCount > 0 && survey.Status.UnprotectedCount == 0
+		return survey.Status.GroupsWithoutMajority == 0 && survey.Status.ObjectCount > 0 && survey.Status.UnprotectedCount == survey.Status.WeakCount
 	})
 }
 

@@ -185,8 +185,11 @@ func (m *stripeModel) checkCounts() {
 		if len(slices.Collect(m.stripes.IterateStripesOf(shard))) == 0 {
 			unstriped = append(unstriped, shard)
 		}
-		if !m.stripes.IsProtected(shard) {
+		if !m.stripes.SurvivesAnyHolder(shard) {
 			expected.UnprotectedCount++
+			if m.stripes.HasEstablishedStripe(shard) {
+				expected.WeakCount++
+			}
 		}
 		if m.stripes.GetAvailability(shard) != stripes.Available && (!m.stripes.IsDecodable(shard) || shard.Damage == protocol.CodeUnrecovered) {
 			expected.UndecodableCount++
@@ -195,7 +198,7 @@ func (m *stripeModel) checkCounts() {
 	}
 	actual := m.getParityStatus().Parity
 	expectEqual(m.t, "status", protocol.ParityStatus{
-		ObjectCount: actual.ObjectCount, ByteCount: actual.ByteCount, UnprotectedCount: actual.UnprotectedCount, UndecodableCount: actual.UndecodableCount,
+		ObjectCount: actual.ObjectCount, ByteCount: actual.ByteCount, UnprotectedCount: actual.UnprotectedCount, WeakCount: actual.WeakCount, UndecodableCount: actual.UndecodableCount,
 	}, expected)
 	listed := slices.Collect(m.stripes.IterateUnstriped())
 	if len(listed) != len(unstriped) || m.stripes.GetUnstripedCount() != len(unstriped) || slices.ContainsFunc(listed, func(o *records.Object) bool { return !slices.Contains(unstriped, o) }) {

@@ -31,6 +31,7 @@ type Scale struct {
 	Epoch         time.Duration
 	FairByteCount int64 // The mean over the peers.
 	TransferSize  int64
+	IsParity      bool // The transfer has no document.
 }
 
 // GetUploadBudget returns the upload time that rotation can use in one epoch.

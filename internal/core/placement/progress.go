@@ -32,7 +32,14 @@ type Progress struct {
 // needsFasterPeer reports whether the transfer is too large for the uplink of every peer in declined, and time remains to find another.
 // In this file, declined has the least loaded peer first.
 func (p Progress) needsFasterPeer(declined []Candidate) bool {
-	return p.MayExtend && len(declined) > 0 && p.Scale.getAddedLateness(*declined[0].load) > toleratedLateness.Seconds()
+	if !p.MayExtend || len(declined) == 0 {
+		return false
+	}
+	load := *declined[0].load
+	if !p.Scale.IsParity { // A peer sends its documents first, so its parity delays none.
+		load.ByteCount -= load.ParityLoad
+	}
+	return p.Scale.getAddedLateness(load) > toleratedLateness.Seconds()
 }
 
 // hasAskedEnough reports whether a further search for a peer below the ShareLimit costs more than it gains.

@@ -230,7 +230,7 @@ func (d *deriver) planSearch(started *derivation) (search placement.Search) {
 			}, record.GetSupportedFormat() >= protocol.FormatVersioned
 		},
 	}
-	search.Scale = placement.Scale{Epoch: d.table.Orders.GetSettings().Epoch, TransferSize: started.OutputSize}
+	search.Scale = placement.Scale{Epoch: d.table.Orders.GetSettings().Epoch, TransferSize: started.OutputSize, IsParity: true}
 	search.Offer.ShareLimit.UploadDuration = search.Scale.GetUploadBudget() // A peer that is behind then gets the work only if all are.
 	search.Candidates, search.History, search.ChoiceCount = search.DrawCandidates(), d.history, 1
 	return search

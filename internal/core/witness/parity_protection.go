@@ -13,7 +13,7 @@ const (
 	// minHolderCount eligible peers outside a group are needed for a new stripe. A stripe survives 8 of its 16 shards, and so few holders
 	// get them at random: the loss of one destroys 50% of its documents among two holders, 9% among three, and 2% among four.
 	minHolderCount = 4
-	// Only from minPromisingHolderCount holders on do the classes keep every peer at 8 shards or fewer. Below that, no client is told that a document is protected.
+	// Only from minPromisingHolderCount holders on do the classes keep every peer at 8 shards or fewer. Below that, protection is a matter of chance, and no client waits for it.
 	minPromisingHolderCount = 6
 )
 
@@ -86,9 +86,6 @@ func (p *parityPlanner) awaitProtection(query *protocol.AwaitProtection) protoco
 				unstriped = append(unstriped, document)
 			}
 		}
-		if reply.States[index] == protocol.ProtectionComplete && p.countHolders() < minPromisingHolderCount {
-			reply.States[index] = protocol.ProtectionPending
-		}
 	}
 	reply.Obstacle = p.getObstacle(slices.Values(unstriped))
 	if reply.Obstacle == protocol.ObstacleNone && hasConcentrated {
@@ -121,14 +118,14 @@ func (p *parityPlanner) getProtection(ref protocol.CopyRef) (state protocol.Prot
 	return state, pending
 }
 
-// isConcentrated reports whether the parity of a protected document has been dispersed as far as it will be, and one holder can still take too much of it.
+// isConcentrated reports whether the parity of a document has been dispersed as far as it will be, and one holder can still take too much of it.
 func isConcentrated(table *stripes.Table, document *records.Object) bool {
 	for stripe := range table.IterateStripesOf(document) {
 		if !stripe.IsEstablished || stripe.EncoderRows != 0 {
 			return false
 		}
 	}
-	return table.IsProtected(document) && !table.SurvivesAnyHolder(document)
+	return table.HasEstablishedStripe(document) && !table.SurvivesAnyHolder(document)
 }
 
 // reportWrongStripes has the stripes replaced. A false report costs only budget, since a stripe stays until a newer one protects its members.

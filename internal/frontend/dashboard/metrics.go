@@ -46,7 +46,7 @@ func (s *snapshot) collectMetrics(output chan<- prometheus.Metric) {
 	addGauge("lost_documents", "Documents whose holder is revoked, or whose copy is missing or corrupt, and that parity cannot decode.", float64(status.LostCount))
 	addGauge("stranded_documents", "Documents whose holder does not answer, or fails to read them, and that parity cannot decode.", float64(status.StrandedCount))
 	addGauge("decodable_documents", "Documents that only parity can serve.", float64(status.DecodableCount))
-	addGauge("unprotected_documents", "Documents in no stripe that has been complete.", float64(status.UnprotectedCount))
+	addGauge("unprotected_documents", "Documents that the loss of one holder could destroy.", float64(status.UnprotectedCount))
 	addGauge("degraded_stripes", "Stripes that are due for repair.", float64(status.DegradedStripeCount))
 	addGauge("parity_bytes", "Size of the parity objects.", float64(status.ParityByteCount))
 	toleratedCount := math.NaN()

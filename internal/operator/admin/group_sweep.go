@@ -92,7 +92,7 @@ func (s *groupSweep) addGroup(group Group, status *protocol.GroupStatus) {
 	}
 	for _, pending := range status.Transfers {
 		s.transfers = append(s.transfers, Transfer{
-			Group: group.ID, ID: pending.ID, IsStore: pending.IsStore, Sender: pending.Sender, Receiver: pending.Receiver,
+			Group: group.ID, ID: pending.ID, IsStore: pending.IsStore, IsDerivation: !pending.IsStore && pending.Sender == 0, Sender: pending.Sender, Receiver: pending.Receiver,
 			ObjectCount: pending.ObjectCount, PreparedAt: pending.PreparedAt.GetTime(),
 		})
 	}
@@ -101,12 +101,13 @@ func (s *groupSweep) addGroup(group Group, status *protocol.GroupStatus) {
 func (s *groupSweep) addParity(status *protocol.GroupStatus) {
 	totals, parity := &s.totals, &status.Parity
 	totals.UnprotectedCount += parity.UnprotectedCount
+	totals.WeakCount += parity.WeakCount
 	totals.StripeCount += parity.StripeCount
 	totals.DegradedStripeCount += parity.DegradedStripeCount
 	totals.ParityCount += parity.ObjectCount
 	totals.ParityByteCount += parity.ByteCount
 	totals.RebuiltCount += parity.RebuiltCount
-	if parity.UnprotectedCount < status.ObjectCount && (!s.hasProtectedDocument || parity.ToleratedLossCount < totals.ToleratedLossCount) {
+	if parity.UnprotectedCount-parity.WeakCount < status.ObjectCount && (!s.hasProtectedDocument || parity.ToleratedLossCount < totals.ToleratedLossCount) {
 		s.hasProtectedDocument, totals.ToleratedLossCount = true, parity.ToleratedLossCount
 	}
 }

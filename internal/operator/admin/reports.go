@@ -36,7 +36,8 @@ type Status struct {
 	StrandedCount    int64          `json:"stranded_count"`    // Neither lost nor decodable, and on a holder that did not reply.
 	LostCount        int64          `json:"lost_count"`        // Not decodable, and on a retired holder or recorded as damaged by a group that is not recovering.
 	DecodableCount   int64          `json:"decodable_count"`   // They would be stranded or lost, but parity serves their reads.
-	UnprotectedCount int64          `json:"unprotected_count"` // In no stripe that has been complete. Without parity, that is every document.
+	UnprotectedCount int64          `json:"unprotected_count"` // One holder's loss could destroy them. Without parity, that is every document.
+	WeakCount        int64          `json:"weak_count"`        // The part of UnprotectedCount whose stripe has been complete, but is concentrated or has lost shards.
 	// ToleratedLossCount is the number of further holders, whichever they are, whose loss leaves every protected document readable.
 	ToleratedLossCount         int                    `json:"tolerated_loss_count"`
 	StripeCount                int64                  `json:"stripe_count"`
@@ -72,7 +73,7 @@ func (s *Status) UsesParity() bool {
 
 // HasProtectedDocument reports whether ToleratedLossCount describes any document.
 func (s *Status) HasProtectedDocument() bool {
-	return s.UsesParity() && s.UnprotectedCount < s.ObjectCount
+	return s.UsesParity() && s.UnprotectedCount-s.WeakCount < s.ObjectCount
 }
 
 // Group describes one witness group. Without a majority, only ID, Witnesses and Outage are set.
@@ -194,13 +195,14 @@ func (p *Peer) GetReportBasis() ReportBasis { return p.reportBasis }
 // GetMovableOverdueCount returns the number of overdue documents that are not damaged.
 func (p *Peer) GetMovableOverdueCount() int64 { return max(p.OverdueCount-p.DamagedCount, 0) }
 
-// Transfer describes a pending handoff or store.
+// Transfer describes a pending handoff, store or derivation.
 type Transfer struct {
-	Group       protocol.GroupID    `json:"group"`
-	ID          protocol.TransferID `json:"transfer_id"`
-	IsStore     bool                `json:"is_store"`
-	Sender      protocol.PeerID     `json:"sender"`
-	Receiver    protocol.PeerID     `json:"receiver"`
-	ObjectCount int                 `json:"object_count"`
-	PreparedAt  time.Time           `json:"prepared_at"`
+	Group        protocol.GroupID    `json:"group"`
+	ID           protocol.TransferID `json:"transfer_id"`
+	IsStore      bool                `json:"is_store"`
+	IsDerivation bool                `json:"is_derivation"`   // The receiver computes parity, or rebuilds documents.
+	Sender       protocol.PeerID     `json:"sender,omitzero"` // Zero for a derivation.
+	Receiver     protocol.PeerID     `json:"receiver"`
+	ObjectCount  int                 `json:"object_count"`
+	PreparedAt   time.Time           `json:"prepared_at"`
 }

@@ -144,7 +144,7 @@ func TestParityStartsBesideAHolderOfThePreviousRelease(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		if actual := survey.Status.UnprotectedCount; actual != expected {
+		if actual := survey.Status.UnprotectedCount - survey.Status.WeakCount; actual != expected {
 			return fmt.Errorf("%d documents are in no established stripe, expected the %d of the late peer", actual, expected)
 		}
 		return nil

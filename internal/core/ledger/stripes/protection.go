@@ -169,8 +169,8 @@ func (t *Table) TakeBlockedSlots() map[protocol.StripeID]protocol.SlotSet {
 	return blocked
 }
 
-// IsProtected reports whether a document is in an established stripe.
-func (t *Table) IsProtected(document *records.Object) bool {
+// HasEstablishedStripe reports whether a document is in one. Classes are only a preference, and a full archive releases parity, so it may still be unprotected.
+func (t *Table) HasEstablishedStripe(document *records.Object) bool {
 	for s := range t.IterateStripesOf(document) {
 		if s.IsEstablished {
 			return true
@@ -179,18 +179,24 @@ func (t *Table) IsProtected(document *records.Object) bool {
 	return false
 }
 
-// SurvivesAnyHolder reports whether an established stripe of a document decodes without any one of its recorded holders.
-// Classes are only a preference, and a full archive releases parity, so IsProtected does not imply this.
+// SurvivesAnyHolder reports whether a document is protected. Every report of that follows this one rule.
 func (t *Table) SurvivesAnyHolder(document *records.Object) bool {
 	for s := range t.IterateStripesOf(document) {
-		if s.IsEstablished && !s.IsLost() {
-			var shards spread
-			if shards.measureShards(t, s, s.Members, s.Rows); shards.surplusCount >= shards.shares[0].shardCount {
-				return true
-			}
+		if t.isProtecting(s) {
+			return true
 		}
 	}
 	return false
+}
+
+// isProtecting reports whether a stripe is established, and decodes without its lost shards and any one holder. A holder that is only away still counts.
+func (t *Table) isProtecting(s *Stripe) bool {
+	if !s.IsEstablished {
+		return false
+	}
+	var shards spread
+	shards.measureShards(t, s, s.Members&^s.LostMembers&^s.UnrecoveredMembers, s.Rows&^s.LostRows)
+	return shards.survivesAnyHolder()
 }
 
 // IsDecodable reports whether a stripe of a document has enough available shards beside that document.

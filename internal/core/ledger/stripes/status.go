@@ -11,7 +11,8 @@ import (
 // census has the counts of the documents that are in a stripe. The other documents are neither protected nor decodable.
 type census struct {
 	excluded           Exclusion
-	protectedCount     int64
+	establishedCount   int64
+	protectedCount     int64 // Of those.
 	rescuedCount       int64 // Of the unavailable documents that are decodable.
 	toleratedLossCount int
 	// decodableCounts has, by holder, the documents that would decode without any shard on that holder.
@@ -37,12 +38,12 @@ func NewExclusion(holders []protocol.PeerID) Exclusion {
 func (t *Table) CompleteStatus(status *protocol.GroupStatus, includesHolders bool, excluded Exclusion) {
 	counted, parity := takeCensus(t, excluded), &status.Parity
 	parity.StripeCount, parity.RebuiltCount, parity.DerivedByteCount = int64(t.byID.Len()), t.rebuiltCount, t.derivedByteCount
-	parity.UnprotectedCount = status.ObjectCount - counted.protectedCount
+	parity.UnprotectedCount, parity.WeakCount = status.ObjectCount-counted.protectedCount, counted.establishedCount-counted.protectedCount
 	parity.UndecodableCount = t.records.CountUnavailableDocuments(func(holder protocol.PeerID) bool {
 		_, isMarked := t.missingHolders[holder]
 		return isMarked || excluded[holder]
 	}) - counted.rescuedCount
-	if counted.protectedCount > 0 {
+	if counted.establishedCount > 0 {
 		parity.ToleratedLossCount = counted.toleratedLossCount
 	}
 	if !includesHolders {
@@ -69,9 +70,13 @@ func takeCensus(t *Table, excluded Exclusion) *census {
 	var newest spread
 	for s := range t.IterateStripes(0) {
 		newest.measureStripe(t, s, excluded)
+		isProtecting := s.IsEstablished && (newest.survivesAnyHolder() || t.isProtecting(s)) // The available shards usually suffice, which saves a second measurement.
 		for slot := range s.Members.IterateSlots() {
 			if member := t.GetMember(s, slot); member.Stripe == s.index {
 				c.countMember(t, member, &newest)
+				if isProtecting || t.SurvivesAnyHolder(member) {
+					c.protectedCount++
+				}
 			}
 		}
 	}
@@ -82,7 +87,7 @@ func (c *census) countMember(t *Table, member *records.Object, newest *spread) {
 	holder := t.records.GetHolder(member)
 	isAvailable := t.GetAvailability(member) == Available && !c.excluded[holder]
 	mayDecode := member.Damage != protocol.CodeUnrecovered
-	isProtected, survivesHolder, toleratedCount := false, false, 0
+	isEstablished, survivesHolder, toleratedCount := false, false, 0
 	for s := range t.IterateStripesOf(member) {
 		shards := newest
 		if s.index != member.Stripe {
@@ -91,7 +96,7 @@ func (c *census) countMember(t *Table, member *records.Object, newest *spread) {
 		}
 		survivesHolder = survivesHolder || mayDecode && shards.surplusCount >= shards.countShardsOn(holder)
 		if s.IsEstablished {
-			isProtected, toleratedCount = true, max(toleratedCount, shards.countToleratedLosses(holder, isAvailable))
+			isEstablished, toleratedCount = true, max(toleratedCount, shards.countToleratedLosses(holder, isAvailable))
 		}
 	}
 	if !isAvailable && mayDecode && t.isDecodableWithout(member, c.excluded) {
@@ -103,8 +108,8 @@ func (c *census) countMember(t *Table, member *records.Object, newest *spread) {
 	if survivesHolder {
 		c.decodableCounts[holder]++
 	}
-	if isProtected {
-		c.protectedCount++
+	if isEstablished {
+		c.establishedCount++
 		c.toleratedLossCount = min(c.toleratedLossCount, toleratedCount)
 	}
 }
@@ -157,6 +162,8 @@ func (s *spread) measureShards(t *Table, stripe *Stripe, members, rows protocol.
 	}
 	slices.SortFunc(s.shares[:s.holderCount], func(left, right holderShare) int { return right.shardCount - left.shardCount })
 }
+
+func (s *spread) survivesAnyHolder() bool { return s.surplusCount >= s.shares[0].shardCount }
 
 func (s *spread) findShare(holder protocol.PeerID) int {
 	return slices.IndexFunc(s.shares[:s.holderCount], func(share holderShare) bool { return share.holder == holder })

@@ -22,7 +22,7 @@ function showTotals({ status, epoch_seconds: epochSeconds }) {
 }
 
 function showProtection({ status }) {
-  const hasProtectedDocument = status.unprotected_count < status.object_count;
+  const hasProtectedDocument = status.unprotected_count - status.weak_count < status.object_count;
   const detail = `${formatCount(status.unprotected_count)} unprotected · ${formatCount(status.degraded_stripe_count)} stripes due for repair`;
   setText("tolerated-count", hasProtectedDocument ? formatCount(status.tolerated_loss_count) : "–");
   getElement("tolerated-count").className = hasProtectedDocument && status.tolerated_loss_count === 0 ? "warning" : "";

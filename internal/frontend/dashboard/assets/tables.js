@@ -96,7 +96,7 @@ const tableDefinitions = {
     partialText: "Partial: some groups are not counted.",
     columns: {
       Group: (transfer) => String(transfer.group),
-      Sender: (transfer) => (transfer.is_store ? "client" : createID(transfer.sender)),
+      Sender: (transfer) => (transfer.is_store ? "client" : transfer.is_derivation ? "parity" : createID(transfer.sender)),
       Receiver: (transfer) => createID(transfer.receiver),
       Objects: (transfer) => formatCount(transfer.object_count),
       Age: (transfer) => formatDuration(transfer.age_seconds),
