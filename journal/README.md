@@ -34,6 +34,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [The encoder](parity-encoder.md)
 - [Placement classes](placement-classes.md)
 - [A read races its holder against a decoder](decoding-reads.md)
+- [One rule for "protected"](protected-rule.md)
 - [The first figures of parity on real processes](parity-figures.md)
 - [The keys of a collection](collection-keys.md)
 - [The scope of a credential](collection-scope.md)

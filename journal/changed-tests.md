@@ -387,3 +387,5 @@ A reader who wrote none of them judged the last three rows.
 | The refusals of oversized input in `clients` and `gateway` | They use the limit of 64 GiB. The Go call announces its size. | As strict for a known size. `TestContentHasherRefusesMoreThanTheLargestDocument` covers a stream. |
 | The case `killed` in `decoding_test.go`; `TestImportRepairsADocumentThatVerifyHasJustReportedAsLost` | 64 MiB instead of 256 and 200. | They act on the one holder of one object, and this is now the largest such object. |
 | The tests of `sealing/collection_test.go`, and `vector_v2.json` | Keyrings are derived instead of random, and the unreleased attributes have a deposit tag, so the vector was written again from a root key. `TestGenerationNumberDoesNotWrapAround` went with `AddGeneration`. | As strict; the vector also fixes the derivation. |
+| `WaitForProtection`, the harness of `e2e/encoding`, `TestParityStartsBesideAHolderOfThePreviousRelease`, the count in `parity_formats_test.go` | They subtract `WeakCount`. | The same condition as before, because [`UnprotectedCount` has become stricter](protected-rule.md). |
+| `TestGroupNamesWhatKeepsItFromProtecting` | With five holders it expected "not protected". Now the wait and the status must both agree with the shards that the test counts. | That second rule is gone. |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,6 +44,12 @@ func TestOnlyTheEncoderOfAPendingDerivationGetsKeysAndColumns(t *testing.T) {
 	testassert.RequireNoError(t, c.Breakpoints.Arm(breakpoint.EncoderReserves))
 	c.PutDocuments(testcluster.Documents{"bucket/document": []byte("contents")})
 	pending, work := c.findDerivation()
+	if row := testcluster.ParseJSON[map[string]any](c.RunCommand("transfers", "--json")); row["is_derivation"] != true || row["sender"] != nil {
+		t.Errorf("transfers lists %v, expected a derivation without a sender", row)
+	}
+	if table := c.RunCommand("transfers").Stdout; strings.Contains(table, protocol.PeerID(0).String()) {
+		t.Errorf("transfers prints %q, expected no zero ID", table)
+	}
 	member, witness := work.Jobs[0].Stripe.Shards[0], c.witnesses[0]
 	holder := c.GetPeer(member.Holder)
 	others := slices.DeleteFunc(slices.Clone(c.nonWitnesses), func(peer *testcluster.Peer) bool { return peer == holder || peer.ID == pending.Receiver })

@@ -1,0 +1,11 @@
+# One rule for "protected"
+
+`status` counted a document as protected once its stripe was established. `stat` also required that the stripe survives its fullest holder, and a waiting client further required six holders. So `unprotected_count` was 0 beside documents that one departure would destroy.
+
+| Option | Result |
+|---|---|
+| Six holders and the measured spread, everywhere | One absent peer of six would make a whole archive "unprotected", although every stripe survives a further loss. |
+| Only the measured spread, without lost shards | Chosen. It is true at the time of each answer. Six holders remain the size below which a client does not wait, because rotation then spreads a stripe by chance. |
+
+`weak_count` is the part that has an established stripe. Waiting does not help those at once, and tests with four holders need the difference.
+The count costs a second measurement only for a stripe whose available shards do not suffice.
