@@ -8,7 +8,7 @@ import (
 )
 
 // minBatchesPerPeer caps a batch at this fraction of a peer's fair load, so that batching cannot concentrate objects.
-const minBatchesPerPeer = 6
+const minBatchesPerPeer = 8
 
 // collector is the receiver of the group's last small batch of one class. Later small batches
 // of that class go to it too, and then leave it together as one full batch.
