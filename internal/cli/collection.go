@@ -18,7 +18,7 @@ func newCollectionCommand(app *application) *cobra.Command {
 	app.setAdminAction(listCommand, defaultOrderTimeout, func(_ context.Context, archive *admin.Admin, _ []string) error {
 		return printList(app, archive.ListCollections())
 	})
-	command.AddCommand(newCollectionCreateCommand(app), listCommand)
+	command.AddCommand(newCollectionCreateCommand(app), listCommand, newCollectionSetCommand(app))
 	return command
 }
 
@@ -44,6 +44,30 @@ Only administrators, and the profiles of 'custody invite --collection NAME', hav
 	}
 	issuerOptions.addFlags(command)
 	return command
+}
+
+func newCollectionSetCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "set NAME hold=on|off",
+		Short: "Change the settings of a collection, and wait until every group enforces them",
+		Long: `Change the settings of a collection, and wait until every group enforces them. After a failure some may, and repeating the command is safe.
+
+hold=on makes the witnesses refuse every delete and overwrite, also an administrator's. Documents can still be added.`,
+		Args: cobra.MinimumNArgs(2),
+	}
+	return app.setAdminAction(command, defaultOrderTimeout, func(ctx context.Context, archive *admin.Admin, arguments []string) error {
+		var changes admin.CollectionSettings
+		for _, assignment := range arguments[1:] {
+			if err := changes.ApplyAssignment(assignment); err != nil {
+				return err
+			}
+		}
+		changed, err := archive.SetCollection(ctx, arguments[0], changes)
+		if err != nil {
+			return explainCollectionError(err)
+		}
+		return app.printObject(changed)
+	})
 }
 
 // explainCollectionError keeps the guidance about documents from following an error about a collection, whose message has the next step.

@@ -163,7 +163,7 @@ var routingMutations = []mutation{
 	},
 	{
 		name: "peer gets the hint of a stripe", file: "core/witness/local_reads.go", tests: "OnlyAReaderGetsHints",
-		original: " && protocol.Authorize(caller, &protocol.GetStripes{}) == nil", replacement: "",
+		original: " && protocol.Authorize(caller, &protocol.GetStripes{Object: id}) == nil", replacement: "",
 	},
 	{
 		name: "postponed delete is refused without a withdrawal", file: "core/operation/deletion.go", tests: "PostponedWrites",

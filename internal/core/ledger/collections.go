@@ -31,6 +31,21 @@ func (l *Ledger) changeCollection(state protocol.Collection) *protocol.Collectio
 	return l.setCollections(state)
 }
 
+// isUnderHold reports whether a hold forbids the end of any version of an object.
+func (l *Ledger) isUnderHold(id protocol.ObjectID) bool {
+	return l.collections.FindByID(id.GetCollection()).IsHeld
+}
+
+// checkDiscard refuses to discard a kept version, which may be the latest of its document, under a hold.
+func (l *Ledger) checkDiscard(command *protocol.DiscardVersions) *protocol.Error {
+	for _, ref := range command.Versions {
+		if l.isUnderHold(ref.Object) {
+			return protocol.NewError(protocol.CodeDenied, "object %s is in a collection that is under a hold, so its kept versions stay", ref.Object)
+		}
+	}
+	return nil
+}
+
 // checkStoreItem returns the result that the commit of an item of client would have now.
 // A commit checks again, so a rule also binds the stores that were pending.
 func (l *Ledger) checkStoreItem(client protocol.PeerID, item *protocol.StoreItem, current *records.Object) protocol.Code {

@@ -37,7 +37,7 @@ func (l *Ledger) BeginGeneration(route protocol.GroupConfig, replaced protocol.G
 	l.recovery = l.getRecoveryOrEmpty()
 	l.recovery.BeginRecovery(replaced, protocol.LogSummary{Applied: l.applied, LastTerm: log.LastTerm, LastIndex: projected.ledger.applied.GetIndex()})
 	for _, command := range deletes {
-		l.applyUnconfirmedDelete(command)
+		l.applyUnconfirmedDelete(command, projected.ledger.collections)
 	}
 	projected.reportVersions(l.recovery)
 	for _, survivor := range projected.ledger.stripes.ListSurvivorStripes() {
@@ -60,9 +60,12 @@ func (l *Ledger) BeginGeneration(route protocol.GroupConfig, replaced protocol.G
 
 // applyUnconfirmedDelete withholds the recorded version, and no later one. If the lost majority committed
 // the command, that version must not be served. If not, the client does not know its outcome, so it may seem to apply late.
-func (l *Ledger) applyUnconfirmedDelete(command *protocol.Delete) {
-	target := l.records.FindObject(command.Object)
-	if target != nil && l.requests.FindReply(command.Token) == nil && l.checkPrecondition(command.Object, target, command.Precondition) == protocol.CodeOK {
+// A hold has refused the command only if the rest of the log, whose result is projected, leaves that collection alone.
+func (l *Ledger) applyUnconfirmedDelete(command *protocol.Delete, projected protocol.CollectionSet) {
+	target, collection := l.records.FindObject(command.Object), command.Object.GetCollection()
+	code := l.checkPrecondition(command.Object, target, command.Precondition)
+	mayBeReleased := code == protocol.CodeHeld && !l.collections.FindByID(collection).HasState(projected.FindByID(collection))
+	if target != nil && l.requests.FindReply(command.Token) == nil && (code == protocol.CodeOK || mayBeReleased) {
 		l.recovery.WithholdVersions(command.Object, target.Label.Version+1)
 	}
 }

@@ -160,7 +160,9 @@ func (l *Ledger) CheckCommand(command protocol.Command) *protocol.Error {
 		return l.uploads.CheckItemFormats(command.Items)
 	case *protocol.MergeSurvivor:
 		return cmp.Or(l.getRecoveryOrEmpty().CheckCommand(command), l.checkMergeFormat(command))
-	case *protocol.Adopt, *protocol.RecordProgress, *protocol.DiscardVersions, *protocol.FinishRecovery:
+	case *protocol.DiscardVersions:
+		return cmp.Or(l.checkDiscard(command), l.getRecoveryOrEmpty().CheckCommand(command))
+	case *protocol.Adopt, *protocol.RecordProgress, *protocol.FinishRecovery:
 		return l.getRecoveryOrEmpty().CheckCommand(command)
 	default:
 		return nil

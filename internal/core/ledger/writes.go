@@ -101,7 +101,11 @@ func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *records.Object
 	if current != nil {
 		version = current.Label.Version
 	}
-	code := protocol.CodeOK
+	code, isHeld := protocol.CodeOK, l.isUnderHold(id)
+	if isHeld && precondition.Condition == protocol.ConditionNone {
+		// A rebuilt group then refuses a name whose document it may yet adopt.
+		precondition = protocol.Precondition{Condition: protocol.ConditionVersion, Version: version}
+	}
 	switch {
 	case l.isDisputed(id, current):
 		// A recovery adopts the disputed copy, whose version may be the higher one. That would undo any write that is acknowledged now.
@@ -111,6 +115,8 @@ func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *records.Object
 		code = protocol.CodeDenied
 	case version != precondition.Version:
 		code = protocol.CodePreconditionFailed
+	case isHeld && current != nil:
+		return protocol.CodeHeld
 	}
 	return l.recovery.AdjustPrecondition(id, current, precondition.Condition, code)
 }
@@ -153,6 +159,9 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 	}
 	target := l.records.FindObject(command.Object)
 	code := l.checkPrecondition(command.Object, target, command.Precondition)
+	if code == protocol.CodeOK && l.isUnderHold(command.Object) { // The tombstone of an absent object would end its kept versions.
+		code = protocol.CodeHeld
+	}
 	if code == protocol.CodeOK && target == nil {
 		code = l.recovery.GetAbsentDeleteCode(command)
 	}

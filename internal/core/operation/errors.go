@@ -39,6 +39,8 @@ func newWriteError(code protocol.Code, precondition protocol.Precondition) error
 		return errReplacementDenied
 	case code == protocol.CodeNameReserved:
 		return protocol.NewError(protocol.CodeDenied, "the bucket is a collection, and the profile has no keys for it: the administrator must run 'custody invite --collection NAME'")
+	case code == protocol.CodeHeld:
+		return protocol.NewError(protocol.CodeDenied, "the collection is under a hold, which forbids every delete and overwrite until the administrator runs 'custody collection set NAME hold=off'")
 	case code == protocol.CodeNameCollision:
 		return protocol.NewError(protocol.CodeDenied, "another document of the collection has the object ID of this name: choose another name")
 	case code == protocol.CodeCorrupt: // That code would blame the stored document.

@@ -87,7 +87,7 @@ func (s Settings) countBlockedOverdue(status *protocol.PeerStatus, uptime time.D
 
 // ApplyAssignment changes one setting as told by "NAME=VALUE".
 func (s *Settings) ApplyAssignment(assignment string) (err error) {
-	key, value, _ := strings.Cut(strings.ToLower(strings.ReplaceAll(assignment, " ", "")), "=")
+	key, value := cutAssignment(assignment)
 	switch rotation := Rotation(value); {
 	case key == "epoch":
 		s.Epoch, err = parseDurationSetting(key, value)

@@ -1,0 +1,122 @@
+package ledger
+
+import (
+	"testing"
+
+	"custody/internal/protocol"
+)
+
+const testCollection protocol.CollectionID = 7
+
+func getCollectionObjectID(name string) protocol.ObjectID {
+	return protocol.NewCollectionDocumentID(testCollection, getObjectID(name))
+}
+
+// changeCollection applies the next revision of testCollection.
+func (f *fixture) changeCollection(change func(*protocol.Collection)) {
+	f.t.Helper()
+	state := f.GetCollections().FindByID(testCollection)
+	state.ID, state.Name, state.Revision = testCollection, sealName("letters"), state.Revision+1
+	change(&state)
+	if reply := f.applyCommand(writer, &protocol.ChangeCollection{State: state}).(*protocol.CollectionStates); !reply.States[0].HasState(state) {
+		f.t.Fatalf("the state is %+v, expected %+v", reply.States[0], state)
+	}
+}
+
+func (f *fixture) newCollectionStore(name string, generation byte) *protocol.PrepareStore {
+	command := f.newStore(peerA, name)
+	command.Items[0].Object, command.Items[0].Attributes = getCollectionObjectID(name), make([]byte, protocol.ClearAttributesSize)
+	command.Items[0].Attributes[0], command.Items[0].Attributes[2] = protocol.CollectionAttributesVersion, generation
+	return command
+}
+
+func (f *fixture) commitStore(transfer protocol.TransferID, command *protocol.PrepareStore) protocol.Message {
+	item := command.Items[0]
+	return f.applyCommand(peerA, &protocol.Commit{Transfer: transfer, Objects: []protocol.VerifiedObject{{Object: item.Object, Digest: item.Digest}}})
+}
+
+func (f *fixture) storeInCollection(name string, generation byte) {
+	f.t.Helper()
+	command := f.newCollectionStore(name, generation)
+	f.expectCodes(f.commitStore(f.prepareStore(command), command), protocol.CodeOK)
+}
+
+func TestEachRuleOfACollectionAlsoRefusesAPendingStore(t *testing.T) {
+	for expected, change := range map[protocol.Code]func(*protocol.Collection){
+		protocol.CodeHeld:         func(state *protocol.Collection) { state.IsHeld = true },
+		protocol.CodeKeyOutdated:  func(state *protocol.Collection) { state.MinGeneration = 2 },
+		protocol.CodeNameReserved: func(*protocol.Collection) {},
+	} {
+		f := newFixture(t)
+		f.storeInCollection("a", 1)
+		newStore := func() *protocol.PrepareStore {
+			command := f.newCollectionStore("a", 1)
+			if expected == protocol.CodeNameReserved {
+				command.Items[0].Object, command.Items[0].Name = getObjectID("a"), sealName("letters", "a")
+			}
+			return command
+		}
+		pendingStore := newStore()
+		transfer := f.prepareStore(pendingStore)
+		f.changeCollection(change)
+		f.expectCodes(f.commitStore(transfer, pendingStore), expected)
+		f.expectCodes(f.applyCommand(writer, newStore()), expected)
+		f.storeInCollection("b", 2)
+		f.storeObjects(peerA, "other")
+	}
+}
+
+func TestAHoldRefusesDeletesUntilALaterRevisionEndsIt(t *testing.T) {
+	f := newFixture(t)
+	f.changeCollection(func(*protocol.Collection) {})
+	f.storeInCollection("a", 1)
+	released := f.GetCollections()
+	f.changeCollection(func(state *protocol.Collection) { state.IsHeld = true })
+	f.applyCommand(witnessPeer, &protocol.SetCollections{States: released}) // As from a leader with an outdated directory.
+	deleteObject := func() protocol.Message {
+		return f.applyCommand(writer, &protocol.Delete{Token: f.newToken(), Object: getCollectionObjectID("a")})
+	}
+	f.expectCodes(deleteObject(), protocol.CodeHeld)
+	f.expectCodes(f.CheckCommand(&protocol.DiscardVersions{Versions: []protocol.CopyRef{{Object: getCollectionObjectID("a")}}}), protocol.CodeDenied)
+	f.changeCollection(func(state *protocol.Collection) { state.IsHeld = false })
+	f.expectCodes(deleteObject(), protocol.CodeOK)
+}
+
+func TestAnUnconfirmedDeleteWithholdsAHeldDocumentOnlyAfterARelease(t *testing.T) {
+	for _, isReleased := range []bool{false, true} {
+		f := newFixture(t)
+		f.storeInCollection("a", 1)
+		f.changeCollection(func(state *protocol.Collection) { state.IsHeld = true })
+		commands := []protocol.Message{&protocol.Delete{Token: f.newToken(), Object: getCollectionObjectID("a")}}
+		if isReleased {
+			commands = []protocol.Message{&protocol.ChangeCollection{State: protocol.Collection{ID: testCollection, Name: sealName("letters"), Revision: 2}}, commands[0]}
+		}
+		var log UnconfirmedLog
+		for _, command := range commands {
+			log.Entries = append(log.Entries, protocol.LogEntry{Command: protocol.Operation{Message: command}})
+		}
+		f.BeginGeneration(protocol.GroupConfig{Position: protocol.NewPosition(1, 1)}, 0, log)
+		if isRecorded := f.records.FindObject(getCollectionObjectID("a")) != nil; isRecorded == isReleased {
+			t.Errorf("the hold is released: %t, and the document is recorded: %t", isReleased, isRecorded)
+		}
+	}
+}
+
+func TestAnIDBelongsToOneNameForGood(t *testing.T) {
+	f := newFixture(t)
+	f.changeCollection(func(state *protocol.Collection) { state.IsWithdrawn = true })
+	known := f.GetCollections()[0]
+	for _, rival := range []protocol.Collection{{ID: known.ID, Name: sealName("photos")}, {ID: known.ID + 1, Name: known.Name}} {
+		for rival.Revision = 1; rival.Revision <= 2; rival.Revision++ {
+			for _, command := range []protocol.Command{&protocol.ChangeCollection{State: rival}, &protocol.SetCollections{States: []protocol.Collection{rival}}} {
+				if reply := f.applyCommand(writer, command).(*protocol.CollectionStates); !reply.States[0].HasState(known) || len(f.GetCollections()) != 1 {
+					t.Errorf("%T of %+v yields %+v", command, rival, f.GetCollections())
+				}
+			}
+		}
+	}
+	f.storeInCollection("a", 1)
+	collision := f.newCollectionStore("a", 1)
+	collision.Items[0].Name = sealName("b")
+	f.expectCodes(f.applyCommand(writer, collision), protocol.CodeNameCollision)
+}
