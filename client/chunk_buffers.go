@@ -10,8 +10,10 @@ import (
 const (
 	// maxActiveChunkCount bounds the chunks that one stream moves at a time. Each has another holder, so their uplinks add up.
 	maxActiveChunkCount = 8
+	// maxFetchedChunkCount bounds the read-ahead. It exceeds maxActiveChunkCount, so that one slow holder leaves no other idle.
+	maxFetchedChunkCount = 16
 	// maxSharedBufferCount bounds the buffers that all streams of the process have beyond their first, at 4 MiB each.
-	maxSharedBufferCount = 16
+	maxSharedBufferCount = 20
 )
 
 var (
@@ -24,14 +26,14 @@ type bufferQuota struct {
 	ownSlot, activeSlots chan struct{}
 }
 
-func newBufferQuota() bufferQuota {
-	return bufferQuota{ownSlot: make(chan struct{}, 1), activeSlots: make(chan struct{}, maxActiveChunkCount)}
+func newBufferQuota(maxCount int) bufferQuota {
+	return bufferQuota{ownSlot: make(chan struct{}, 1), activeSlots: make(chan struct{}, maxCount)}
 }
 
 // chunkBuffer is a buffer with its slots.
 type chunkBuffer struct {
-	*sealing.ChunkBuffer
-	slots [2]chan struct{}
+	memory *sealing.ChunkBuffer // Nil until getMemory.
+	slots  [2]chan struct{}
 }
 
 // acquireBuffer waits until the quota admits a buffer.
@@ -67,13 +69,20 @@ func (q bufferQuota) tryAcquireShared() *chunkBuffer {
 }
 
 func (q bufferQuota) newBuffer(slot chan struct{}) *chunkBuffer {
-	return &chunkBuffer{chunkBuffers.Get().(*sealing.ChunkBuffer), [2]chan struct{}{slot, q.activeSlots}}
+	return &chunkBuffer{slots: [2]chan struct{}{slot, q.activeSlots}}
+}
+
+func (b *chunkBuffer) getMemory() *sealing.ChunkBuffer {
+	if b.memory == nil {
+		b.memory = chunkBuffers.Get().(*sealing.ChunkBuffer)
+	}
+	return b.memory
 }
 
 // releaseBuffer reuses the memory only if isIdle, because the goroutine of an abandoned stream may still read it.
 func (b *chunkBuffer) releaseBuffer(isIdle bool) {
-	if isIdle {
-		chunkBuffers.Put(b.ChunkBuffer)
+	if isIdle && b.memory != nil {
+		chunkBuffers.Put(b.memory)
 	}
 	for _, slot := range b.slots {
 		<-slot

@@ -12,15 +12,21 @@ import (
 // maxCheckedManifestCount bounds the large documents whose chunk records one call has in memory.
 const maxCheckedManifestCount = 4
 
-// listChunks returns the records of an upload in the order of their indexes.
-func (c *Client) listChunks(ctx context.Context, upload protocol.ChunkPrefix) (records []protocol.Record, err error) {
+var errAbsentChunk = protocol.NewError(CodeMissing, "the group has no record of their chunk")
+
+// listChunks returns the records of an upload in the order of their indexes, and the error that describes an absent one.
+func (c *Client) listChunks(ctx context.Context, upload protocol.ChunkPrefix) (records []protocol.Record, absence, err error) {
 	for query := (protocol.ListChunks{Upload: upload}); ; {
 		page, err := callGroupInTurn[*protocol.RecordPage](ctx, c, fanout.QueueGroups, upload.GetChunkID(0).GetGroup(c.groupCount), new(query), c.options.Timeout)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		if records, query.Start = append(records, page.Records...), page.Next.GetChunkIndex(); !page.HasMore {
-			return records, nil
+		switch records, query.Start = append(records, page.Records...), page.Next.GetChunkIndex(); {
+		case page.HasMore:
+		case page.Incomplete:
+			return records, protocol.NewError(CodeUnrecovered, "the group was rebuilt and has not found their chunk"), nil
+		default:
+			return records, errAbsentChunk, nil
 		}
 	}
 }
@@ -50,7 +56,7 @@ func (k *CopyChecker) checkLargeDocuments(records []*Record) {
 
 // checkChunks also sets the CopyDamage of record if a chunk must be decoded.
 func (k *CopyChecker) checkChunks(record *Record, source chunkSource) (damage rangeDamage, err error) {
-	listed, err := k.client.listChunks(k.ctx, source.upload)
+	listed, absence, err := k.client.listChunks(k.ctx, source.upload)
 	if err != nil {
 		return damage, err
 	}
@@ -62,7 +68,7 @@ func (k *CopyChecker) checkChunks(record *Record, source chunkSource) (damage ra
 	k.CheckRecords(chunks)
 	addChunk := func(chunk *Record, byteRange ByteRange) {
 		if chunk == nil {
-			damage.addFailure(byteRange, protocol.NewError(CodeMissing, "the group has no record of their chunk"))
+			damage.addFailure(byteRange, absence)
 			return
 		}
 		damage.addFailure(byteRange, chunk.describeDamage())

@@ -76,7 +76,7 @@ func (s chunkSource) explainFailure(ctx context.Context, span chunkSpan, cause e
 		if err := s.checkVersion(ctx); err != nil {
 			return err
 		}
-		return protocol.NewError(CodeMissing, "the group has no record of their chunk")
+		return errAbsentChunk
 	default:
 		return cause
 	}
@@ -111,6 +111,7 @@ type chunkReader struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	quota      bufferQuota
+	queue      chan func()   // The fetches that wait for a worker, in order. Nil before the first.
 	spans      []chunkSpan   // The unread bytes.
 	fetches    []*chunkFetch // Of the first spans. The first may be nil, which then streams.
 	current    io.Reader     // The rest of the first span, or nil.
@@ -126,7 +127,7 @@ type chunkFetch struct {
 }
 
 func newChunkReader(ctx context.Context, source chunkSource, spans []chunkSpan) *chunkReader {
-	r := &chunkReader{chunkSource: source, quota: newBufferQuota(), spans: spans}
+	r := &chunkReader{chunkSource: source, quota: newBufferQuota(maxFetchedChunkCount), spans: spans}
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	return r
 }
@@ -179,7 +180,7 @@ func (r *chunkReader) openFirstSpan() (err error) {
 	r.startFetches()
 	if fetch := r.fetches[0]; fetch != nil {
 		<-fetch.ended
-		r.current, r.hasDecoded = bytes.NewReader(fetch.buffer.GetPlaintext()[:fetch.size]), r.hasDecoded || fetch.hasDecoded
+		r.current, r.hasDecoded = bytes.NewReader(fetch.buffer.getMemory().GetPlaintext()[:fetch.size]), r.hasDecoded || fetch.hasDecoded
 	} else if r.stream, err = r.openSpan(r.ctx, r.spans[0]); err == nil {
 		r.current = unwrappedReader{r.stream}
 	}
@@ -205,15 +206,31 @@ func (r *chunkReader) startFetches() {
 			return
 		}
 		r.fetches = append(r.fetches, fetch)
-		go func() {
+		r.queueFetch(func() {
 			defer close(fetch.ended)
 			// The stream that follows a failure reports it.
 			fetch.hasDecoded, _ = r.copySpan(r.ctx, span, func(plaintext io.Reader) (err error) {
-				fetch.size, err = fillBuffer(plaintext, fetch.buffer.GetPlaintext()[:span.Length])
+				fetch.size, err = fillBuffer(plaintext, fetch.buffer.getMemory().GetPlaintext()[:span.Length])
 				return err
 			})
-		}()
+		})
 	}
+}
+
+// queueFetch never blocks, because each fetch has a buffer.
+func (r *chunkReader) queueFetch(runFetch func()) {
+	if r.queue == nil {
+		queue := make(chan func(), maxFetchedChunkCount)
+		for range min(maxActiveChunkCount, len(r.spans)-1) {
+			go func() {
+				for runFetch := range queue {
+					runFetch()
+				}
+			}()
+		}
+		r.queue = queue
+	}
+	r.queue <- runFetch
 }
 
 // Close always returns nil.
@@ -221,6 +238,10 @@ func (r *chunkReader) Close() error {
 	r.cancel()
 	for ; len(r.fetches) > 0; r.fetches = r.fetches[1:] {
 		r.closeFirstSpan()
+	}
+	if r.queue != nil {
+		close(r.queue)
+		r.queue = nil
 	}
 	return nil
 }
@@ -235,9 +256,15 @@ func (r *chunkReader) verifySpans() error {
 			if span.Length == 0 || failures[index] != nil && (!mayPass(failures[index]) || time.Now().After(deadline)) {
 				return
 			}
+			slot, err := r.quota.acquireBuffer(r.ctx) // It bounds the streams of many documents together.
+			if err != nil {
+				failures[index] = err
+				return
+			}
+			defer slot.releaseBuffer(true)
 			source := r.chunkSource
 			source.noWait = failures[index] == nil
-			_, err := source.copySpan(r.ctx, span, func(plaintext io.Reader) error {
+			_, err = source.copySpan(r.ctx, span, func(plaintext io.Reader) error {
 				_, err := copyPooled(io.Discard, plaintext)
 				return err
 			})

@@ -98,7 +98,7 @@ func (u *chunkedUpload) requestUpload(ctx context.Context) error {
 // findResumedChunks trusts no chunk that its holder or its stripe does not confirm, nor one under an outdated key.
 func (u *chunkedUpload) findResumedChunks(ctx context.Context) error {
 	c, keys := u.client, u.client.keys.SelectByID(u.document.id)
-	listed, err := c.listChunks(ctx, u.command.Upload)
+	listed, _, err := c.listChunks(ctx, u.command.Upload)
 	if err != nil {
 		return err
 	}
@@ -161,7 +161,7 @@ func (u *chunkedUpload) closeUpload(isPublished bool, err error) {
 // storeChunks reads source to its end, and returns at least one chunk. onSent, unless nil, is that of PutOptions.
 func (u *chunkedUpload) storeChunks(ctx context.Context, source io.Reader, onSent func(int64)) ([]sealing.ManifestEntry, error) {
 	workers, workerContext := errgroup.WithContext(ctx)
-	quota, progress := newBufferQuota(), &uploadProgress{report: onSent}
+	quota, progress := newBufferQuota(maxActiveChunkCount), &uploadProgress{report: onSent}
 	source = &contextReader{workerContext, source}
 	var entries []*sealing.ManifestEntry
 	var readErr error
@@ -171,7 +171,7 @@ func (u *chunkedUpload) storeChunks(ctx context.Context, source io.Reader, onSen
 			break
 		}
 		entry := &sealing.ManifestEntry{}
-		entry.Size, readErr = fillBuffer(source, buffer.GetPlaintext())
+		entry.Size, readErr = fillBuffer(source, buffer.getMemory().GetPlaintext())
 		if readErr != nil && (readErr != io.EOF || entry.Size == 0 && len(entries) > 0) { //nolint:errorlint // io.Reader returns io.EOF unwrapped.
 			buffer.releaseBuffer(true)
 			break
@@ -179,7 +179,7 @@ func (u *chunkedUpload) storeChunks(ctx context.Context, source io.Reader, onSen
 		entries = append(entries, entry)
 		workers.Go(func() (err error) {
 			defer func() { buffer.releaseBuffer(err == nil) }()
-			return u.storeChunk(workerContext, buffer.ChunkBuffer, entry, progress.addChunk(entry.Size))
+			return u.storeChunk(workerContext, buffer.getMemory(), entry, progress.addChunk(entry.Size))
 		})
 	}
 	if readErr != io.EOF && workerContext.Err() == nil { //nolint:errorlint // As above.

@@ -87,8 +87,11 @@ func (c *Client) sealContents(ctx context.Context, object *sealedObject, attribu
 		spooledSize, copyErr = copyPooled(writer, io.LimitReader(plaintext, MaxUnchunkedSize+1))
 	}
 	if copyErr == nil && max(spooledSize, options.ExpectedSize) > MaxUnchunkedSize {
-		var err error
-		switch object.upload, err = c.openUpload(ctx, object.target, options); {
+		err := c.checkPreconditionEarly(ctx, object.target, options)
+		if err == nil {
+			object.upload, err = c.openUpload(ctx, object.target, options)
+		}
+		switch {
 		case err != nil && !errors.Is(err, ErrNotFinalized):
 			return nil, err
 		case err != nil && options.ExpectedSize > protocol.MaxDocumentSize:
@@ -116,9 +119,6 @@ func (c *Client) sealContents(ctx context.Context, object *sealedObject, attribu
 
 // sealChunks is a bodySealer for an object with an upload.
 func (c *Client) sealChunks(ctx context.Context, object *sealedObject, attributes *Attributes, plaintext io.Reader, options *PutOptions) (*sealing.Writer, error) {
-	if err := c.checkPreconditionEarly(ctx, object.target, options); err != nil {
-		return nil, err
-	}
 	hasher := c.keys.SelectByID(object.id).NewContentHasher()
 	entries, err := object.upload.storeChunks(ctx, io.TeeReader(plaintext, hasher), options.OnSent)
 	if hasher.Finish(attributes); attributes.Size > MaxDocumentSize {

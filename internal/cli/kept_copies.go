@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"custody/internal/operator/admin"
@@ -13,9 +14,9 @@ import (
 
 // keptCopyOptions are the flags with which recover-group acts on kept copies instead of running a recovery.
 type keptCopyOptions struct {
-	savedID, outputPath string
-	discardedIDs        []string
-	discardsAll         bool
+	savedID, outputPath         string
+	discardedIDs                []string
+	discardsAll, discardsChunks bool
 }
 
 func (o *keptCopyOptions) addFlags(command *cobra.Command) {
@@ -24,9 +25,10 @@ func (o *keptCopyOptions) addFlags(command *cobra.Command) {
 	flags.StringVar(&o.outputPath, "output", "", "`file` for --save, which gets mode 0600")
 	flags.StringSliceVar(&o.discardedIDs, "discard", nil, "wipe the kept copies with these `IDs` for good")
 	flags.BoolVar(&o.discardsAll, "discard-all", false, "wipe every kept copy of the group for good")
+	flags.BoolVar(&o.discardsChunks, "discard-chunks", false, "wipe for good the chunks that no document names since the recovery, as after an interrupted upload")
 	command.MarkFlagsRequiredTogether("save", "output")
 	for _, other := range []string{"all", "dry-run", "accept-stale", "accept-loss"} {
-		command.MarkFlagsMutuallyExclusive("save", "discard", "discard-all", other)
+		command.MarkFlagsMutuallyExclusive("save", "discard", "discard-all", "discard-chunks", other)
 	}
 }
 
@@ -42,6 +44,15 @@ func findKeptCopies(kept []admin.RecordedCopy, ids ...string) (found []admin.Rec
 }
 
 func (o *keptCopyOptions) runAction(ctx context.Context, app *application, archive *admin.Admin, group protocol.GroupID) error {
+	if o.discardsChunks {
+		count, err := archive.DiscardOrphanedChunks(ctx, group)
+		if err != nil {
+			return err
+		}
+		return app.printResult(struct {
+			ChunkCount int64 `json:"chunk_count"`
+		}{count}, "Discarded %s.", english.Plural(int(count), "chunk", ""))
+	}
 	copies, err := archive.ListKeptCopies(ctx, group)
 	switch {
 	case err != nil:

@@ -72,7 +72,7 @@ A copy that is not served, and not known to be refused, deleted or overwritten, 
 		return nil
 	}
 	return app.setAdminAction(command, defaultRecoveryTimeout, func(ctx context.Context, archive *admin.Admin, _ []string) error {
-		if slices.ContainsFunc([]string{"save", "discard", "discard-all"}, command.Flags().Changed) {
+		if slices.ContainsFunc([]string{"save", "discard", "discard-all", "discard-chunks"}, command.Flags().Changed) {
 			return keptOptions.runAction(ctx, app, archive, groups[0])
 		}
 		if *selectsAll {

@@ -1580,6 +1580,118 @@ func (z *ChunkPrefix) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ChunkStatus) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendInt64(o, z.Count)
+	o = msgp.AppendInt64(o, z.UnprotectedCount)
+	o = msgp.AppendInt64(o, z.UnprotectedManifestCount)
+	o = msgp.AppendInt64(o, z.OrphanedCount)
+	o = msgp.AppendInt64(o, z.IncompleteCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Incomplete)))
+	for za0001 := range z.Incomplete {
+		o, err = z.Incomplete[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Incomplete", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ChunkStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Count, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UnprotectedCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnprotectedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UnprotectedManifestCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnprotectedManifestCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OrphanedCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OrphanedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IncompleteCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncompleteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incomplete")
+			return
+		}
+		if cap(z.Incomplete) >= int(zb0002) {
+			z.Incomplete = (z.Incomplete)[:zb0002]
+		} else {
+			z.Incomplete = make([]CopyRef, zb0002)
+		}
+		for za0001 := range z.Incomplete {
+			bts, err = z.Incomplete[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Incomplete", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ChunkStatus) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Incomplete {
+		s += z.Incomplete[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ClaimGenerations) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -7930,8 +8042,8 @@ func (z *GroupStates) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendInt64(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
 	o = msgp.AppendUint64(o, z.HandoffCount)
@@ -7975,6 +8087,11 @@ func (z *GroupStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Parity.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Parity")
+		return
+	}
+	o, err = z.Chunks.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Chunks")
 		return
 	}
 	return
@@ -8229,6 +8346,14 @@ func (z *GroupStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Chunks.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Chunks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8251,7 +8376,7 @@ func (z *GroupStatus) Msgsize() (s int) {
 	for za0002 := range z.Transfers {
 		s += z.Transfers[za0002].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.KeptHolders) * (msgp.Uint64Size)) + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.DisputeHolders) * (msgp.Uint64Size)) + z.Parity.Msgsize()
+	s += msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.KeptHolders) * (msgp.Uint64Size)) + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.DisputeHolders) * (msgp.Uint64Size)) + z.Parity.Msgsize() + z.Chunks.Msgsize()
 	return
 }
 

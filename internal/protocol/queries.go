@@ -87,7 +87,7 @@ type ListRecords struct {
 	Prefix SealedName // Zero or more whole segments.
 	// Shallow replaces records more than one segment below Prefix by their directory.
 	Shallow bool
-	Holder  PeerID   // If not zero, only this holder's records match.
+	Holder  PeerID   // If not zero, only the records match that have a copy or a chunk on it. IsDecodable then describes those.
 	Start   ObjectID // The first ID to consider.
 	// OmitDetails clears Name and Attributes in the reply. Damage then describes only the recorded copy,
 	// and not whether a kept copy makes the group refuse its reads.
@@ -371,6 +371,7 @@ type GroupStatus struct {
 	Format               FormatVersion // Of the ledger.
 	DisputeHolders       []PeerID      // The holder of each of LedgerSnapshot.Disputes.
 	Parity               ParityStatus
+	Chunks               ChunkStatus
 }
 
 // HolderLoad counts one holder's objects in one group.

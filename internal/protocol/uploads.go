@@ -110,6 +110,18 @@ type ListChunks struct {
 	Start  ChunkIndex
 }
 
+// ChunkStatus summarizes the chunks of one group. Every other count of a GroupStatus takes each chunk for a document.
+type ChunkStatus struct {
+	Count int64
+	// UnprotectedCount is the part of ParityStatus.UnprotectedCount that is chunks, and UnprotectedManifestCount counts the protected manifests that have such a chunk.
+	UnprotectedCount         int64
+	UnprotectedManifestCount int64
+	// The following fields are zero unless the group was rebuilt, and confirms absences.
+	OrphanedCount   int64     // Of the chunks that no upload and no manifest names.
+	IncompleteCount int64     // Of the manifests that lack the record of a chunk.
+	Incomplete      []CopyRef // At most MaxBatchCount of those.
+}
+
 // StoredUpload is the replicated state of an open upload.
 type StoredUpload struct {
 	Upload      ChunkPrefix

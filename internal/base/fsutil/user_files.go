@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 )
 
@@ -73,10 +74,15 @@ func (r *SnapshotReader) Read(buffer []byte) (int, error) {
 // Size returns the expected length of all reads of a regular file. A client.BulkWriter reserves 64 MiB for a body without this method.
 func (r *SnapshotReader) Size() int64 { return r.status.Size() - r.offset }
 
-// DescribeSource returns a text that is equal for each read of an unchanged regular file, and empty for any other file.
+// DescribeSource returns a text that is equal for each read of one regular file, and empty for any other file.
 func (r *SnapshotReader) DescribeSource() string {
 	if !r.status.Mode().IsRegular() {
 		return ""
+	}
+	if path, err := filepath.Abs(r.file.Name()); err == nil {
+		if named, err := os.Lstat(path); err == nil && os.SameFile(named, r.status) { // A descriptor such as /dev/stdin has one path for all files.
+			return path
+		}
 	}
 	return fmt.Sprint(r.status.Name(), r.offset, r.status.Size(), r.status.ModTime().UnixNano())
 }

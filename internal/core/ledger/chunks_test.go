@@ -219,6 +219,12 @@ func TestLargeDocumentIsProtectedOnlyWithAllItsChunks(t *testing.T) {
 		f.stripeChunks(f.storeLargeDocument(name, 1, indexes...))
 		record, _ := f.GetProtectedRecord(getObjectID(name))
 		expectEqual(t, "IsProtected", record.IsProtected, expected)
+		expectEqual(t, "protection in the status", f.uploads.GetStatus().UnprotectedManifestCount == 0, expected)
+		for _, index := range indexes {
+			listed := f.ListRecords(&protocol.ListRecords{Holder: getSlotHolder(protocol.Slot(index))}).Records
+			expectEqual(t, "decodability without the holder of a chunk", listed[0].IsDecodable, index < 7)
+		}
+		expectEqual(t, "listing of another holder", len(f.ListRecords(&protocol.ListRecords{Holder: getSlotHolder(8)}).Records), 0)
 	}
 }
 
@@ -251,6 +257,7 @@ func TestRecoveryKeepsInheritedChunksUntilConsent(t *testing.T) {
 
 	f.restoreDetails("video", lost.getRecord(getObjectID("video")))
 	running, orphan := f.uploadChunks("new", 3, 0), f.getRecord(abandoned.GetChunkID(0))
+	expectEqual(t, "orphaned count", f.uploads.GetStatus().OrphanedCount, 1)
 	f.expectCodes(f.applyCommand(writer, &protocol.DiscardOrphanedChunks{}))
 	f.expectChunks(abandoned)
 	f.expectRefStatus(orphan.Label.GetRef(), obsolete)
@@ -258,6 +265,19 @@ func TestRecoveryKeepsInheritedChunksUntilConsent(t *testing.T) {
 	f.expectChunks(published, 0, 1)
 	f.deleteObject("video")
 	f.expectChunks(published)
+}
+
+func TestManifestWhoseChunkHasNoRecordIsIncomplete(t *testing.T) {
+	lost, f := newUploadFixture(t), newUploadFixture(t)
+	upload := lost.storeLargeDocument("video", 1, 0)
+	manifest := lost.getRecord(getObjectID("video"))
+	lost.records.RemoveObject(lost.records.FindObject(upload.GetChunkID(0)))
+	f.beginGeneration()
+	f.adoptRecords(lost)
+	f.restoreDetails("video", manifest)
+	expectEqual(t, "incomplete count during the recovery", f.uploads.GetStatus().IncompleteCount, 0)
+	f.applyCommand(writer, &protocol.FinishRecovery{})
+	expectEqual(t, "incomplete document", f.uploads.GetStatus().Incomplete[0], manifest.Label.GetRef())
 }
 
 func TestMergeBringsTheChunksOfAFresherSource(t *testing.T) {
@@ -316,4 +336,76 @@ func TestMalformedChunkCommandsAreRefused(t *testing.T) {
 	}
 	store := &protocol.PrepareStore{Items: []protocol.StoreItem{newManifestItem("video", open.Upload, 0)}}
 	expectEqual(t, "code before the upgrade", newFixture(t).CheckCommand(store).Code, protocol.CodeIneligible)
+}
+
+// recordLifecycle returns the state after each entry of an upload, an overwrite and a delete.
+func recordLifecycle(t *testing.T) (states []*fixture) {
+	f := newUploadFixture(t)
+	recordState := func() { states = append(states, f.cloneFixture()) }
+	for id := range protocol.UploadID(2) {
+		recordState()
+		upload := f.uploadChunks("video", id)
+		for _, item := range []protocol.StoreItem{newChunkItem(upload, 0), newChunkItem(upload, 1), newManifestItem("video", upload, 0, 1)} {
+			recordState()
+			prepared := f.prepareItem(writer, item)
+			recordState()
+			f.expectCodes(f.commitPrepared(prepared), protocol.CodeOK)
+		}
+	}
+	recordState()
+	f.deleteObject("video")
+	recordState()
+	return states
+}
+
+// expectOnlyChunksOf expects that the ledger has exactly the intact chunks of the video in source, and its manifest.
+func (f *fixture) expectOnlyChunksOf(source *fixture) {
+	f.t.Helper()
+	manifest, err := source.GetRecord(getObjectID("video"))
+	link, _ := protocol.CutManifestLink(manifest.Attributes)
+	expectEqual(f.t, "chunk count", f.records.GetChunkCount(), link.ChunkCount)
+	if err != nil {
+		return
+	}
+	expectEqual(f.t, "served manifest", f.expectLookup("video", protocol.CodeOK).Label, manifest.Label)
+	for index := range protocol.ChunkIndex(link.ChunkCount) {
+		chunk, err := f.GetRecord(link.Upload.GetChunkID(index))
+		expectEqual(f.t, "availability of a chunk", err == nil && chunk.Damage == protocol.CodeOK, true)
+	}
+}
+
+func TestClientThatCrashesAtAnyStepLeavesOnlyTheChunksInUse(t *testing.T) {
+	for _, state := range recordLifecycle(t) {
+		f := state.cloneFixture()
+		f.passIdleTime(0)
+		f.passIdleTime(testUploadTimeout)
+		f.expectOnlyChunksOf(state)
+	}
+}
+
+func TestRecoveryFromAnyStepLeavesOnlyTheChunksInUse(t *testing.T) {
+	states := recordLifecycle(t)
+	for diskIndex, disks := range states {
+		for _, source := range states[:diskIndex+1] {
+			f := source.cloneFixture()
+			f.beginGeneration()
+			f.adoptRecords(disks)
+			f.applyCommand(writer, &protocol.FinishRecovery{})
+			if manifest, err := disks.GetRecord(getObjectID("video")); err == nil {
+				f.restoreDetails("video", manifest)
+			} else { // The source may have missed the delete, which the administrator then repeats.
+				f.deleteObject("video")
+			}
+			for _, kept := range f.recovery.ListQuarantinedRecords() {
+				f.applyCommand(writer, &protocol.DiscardVersions{Versions: []protocol.CopyRef{kept.Label.GetRef()}})
+			}
+			f.passIdleTime(0)
+			f.passIdleTime(protocol.MaxUploadTimeout)
+			if f.records.GetChunkCount() < disks.records.GetChunkCount() {
+				t.Fatalf("%d chunks remain before the consent, expected the %d on the disks", f.records.GetChunkCount(), disks.records.GetChunkCount())
+			}
+			f.expectCodes(f.applyCommand(writer, &protocol.DiscardOrphanedChunks{}))
+			f.expectOnlyChunksOf(disks)
+		}
+	}
 }

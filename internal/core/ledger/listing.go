@@ -45,7 +45,11 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 			break
 		}
 		scanCount++
-		if query.Holder != 0 && l.records.GetHolder(current) != query.Holder {
+		isHeld, isDecodable := true, false
+		if query.Holder != 0 {
+			isHeld, isDecodable = l.uploads.DescribeHolder(current, query.Holder, excluded)
+		}
+		if !isHeld {
 			continue
 		}
 		name, _ := l.records.GetDetails(current)
@@ -74,6 +78,9 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 			record.Damage = protocol.CodeUnrecovered
 		}
 		l.uploads.DescribeProtection(current, &record, excluded)
+		if query.Holder != 0 && l.records.GetManifestLink(current).IsManifest() {
+			record.IsDecodable = isDecodable && record.Damage != protocol.CodeUnrecovered
+		}
 		if query.MaxHoldDuration > 0 && !current.Label.Object.IsParity() && l.records.MeasureHold(current) > query.MaxHoldDuration {
 			page.OverdueIndexes = append(page.OverdueIndexes, len(page.Records))
 		}

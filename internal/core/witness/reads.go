@@ -124,7 +124,7 @@ func (r *reader) listUnreadableRecords(query *protocol.ListRecords) *protocol.Re
 
 func (r *reader) getGroupStatus(caller protocol.Caller, query *protocol.GetGroupStatus) *protocol.GroupStatus {
 	status := r.leader.GetLedger().GetStatus(query, r.reactor.Clock.GetWallTime(), r.table.Orders.GetSettings().Epoch+protocol.GracePeriod)
-	status.Term = r.leader.GetTerm()
+	status.Term, status.Chunks = r.leader.GetTerm(), r.leader.GetLedger().GetUploads().GetStatus()
 	r.leader.GetLedger().GetStripes().CompleteStatus(status, query.IncludeHolders, stripes.NewExclusion(r.listExcludedHolders(caller, query.ExcludedHolders)))
 	for index, load := range status.Holders {
 		if caller.Role == protocol.RoleAdministrator && r.table.Peers.IsAbsent(load.Holder) {

@@ -29,10 +29,9 @@ func (b *backend) PutObject(ctx context.Context, _, _ string, headers map[string
 	var digest [md5.Size]byte
 	options.Finalize = func(attributes *client.Attributes) error {
 		digest = attributes.MD5
-		current.response.startInterimResponses()
 		return recordChecksum(current.body)(attributes)
 	}
-	info, err := b.storeObject(ctx, current.body, options)
+	info, err := b.storeObject(ctx, io.MultiReader(current.body, endSignal(current.response.startInterimResponses)), options)
 	if err == nil {
 		current.etag, err = checkStoredBody(&info, digest)
 	}
@@ -74,10 +73,13 @@ func (b *backend) storeObject(ctx context.Context, body io.Reader, options clien
 	if body, err = b.guard.CheckStore(ctx, &current.guarded, body, &options); err != nil {
 		return client.Info{}, err
 	}
-	spooled := &spooledReader{source: body, capacity: b.spoolBytes}
-	defer func() { b.spoolBytes.Release(spooled.size) }()
+	if options.ExpectedSize <= protocol.MaxDocumentSize { // A larger body needs no temporary file.
+		spooled := &spooledReader{source: body, capacity: b.spoolBytes}
+		defer func() { b.spoolBytes.Release(spooled.size) }()
+		body = spooled
+	}
 	return b.commitObject(ctx, options, func(options client.PutOptions) (client.Info, error) {
-		return b.client.Put(ctx, current.getName(), spooled, options)
+		return b.client.Put(ctx, current.getName(), body, options)
 	})
 }
 

@@ -64,6 +64,7 @@ func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
 			r.addToCount(&r.report.RebuiltCopyCount, int(load.RebuiltCount))
 		}
 	}
+	r.addFindings(FindingMissing, group, 0, status.Chunks.Incomplete...) // No peer has the chunk.
 	settings := r.admin.GetSettings()
 	maxHoldDuration := settings.GetEpoch() + protocol.GracePeriod
 	window, windowCount := recordWindow{}, 0
@@ -78,7 +79,7 @@ func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
 		var documentCount, parityCount int
 		for index := range page.Records {
 			record := &page.Records[index]
-			documentCount += countIf(!sealing.IsBucketMarker(record.Label.Object) && !record.Label.Object.IsParity())
+			documentCount += countIf(!sealing.IsBucketMarker(record.Label.Object) && record.Label.Object.GetKind() == protocol.KindDocument)
 			parityCount += countIf(record.Label.Object.IsParity())
 			r.sampleRecord(record)
 			r.addRecord(window, group, record, page.IsRecovering(), settings.Rotation == RotationOn && isRecordOverdue(page, index, status.Time, maxHoldDuration))

@@ -77,6 +77,7 @@ func (s *groupSweep) addGroup(group Group, status *protocol.GroupStatus) {
 	totals.DegradedGroupCount += countIf(group.IsDegraded)
 	totals.RecoveringGroupCount += countIf(status.Recovering)
 	s.addParity(status)
+	totals.addChunks(&status.Chunks)
 	for _, load := range status.Holders {
 		s.loads[load.Holder] = s.loads[load.Holder].addGroupLoad(load, status.Recovering)
 	}
@@ -137,6 +138,7 @@ func (a *Admin) GetGroupStatus(ctx context.Context, id protocol.GroupID, query p
 	group.Leader, group.HasMajority, group.Term = new(a.session.GetLeader(id)), true, status.Term
 	group.ReachableVoterCount, group.IsRecovering, group.leaderTime = status.ReachableVoterCount, status.Recovering, status.Time
 	group.ObjectCount, group.OverdueCount, group.PendingTransferCount = status.ObjectCount, status.OverdueCount, status.PendingTransferCount
+	group.orphanedChunkCount = status.Chunks.OrphanedCount
 	group.hasKeptCopy, group.FormatVersion = len(status.KeptHolders) > 0, status.Format
 	group.disputeHolders, group.parity = status.DisputeHolders, status.Parity
 	if status.ObjectCount > 0 {

@@ -29,6 +29,7 @@ type Status struct {
 	Verdict          health.Verdict `json:"verdict" table:"-"`
 	IsPartial        bool           `json:"is_partial"` // A group is recovering or has no majority, so object counts are lower bounds.
 	ObjectCount      int64          `json:"object_count"`
+	ChunkCount       int64          `json:"chunk_count"` // Of large documents and uploads. Every count but ObjectCount and UnprotectedCount takes each for a document.
 	ByteCount        int64          `json:"byte_count" table:"size"`
 	HandoffCount     uint64         `json:"handoff_count"` // Cumulative, per object. It includes bucket markers.
 	HandoffByteCount uint64         `json:"handoff_byte_count" table:"size"`
@@ -96,10 +97,11 @@ type Group struct {
 	Witnesses                  []protocol.PeerID      `json:"witnesses"` // The voters.
 	Learners                   []protocol.PeerID      `json:"learners,omitempty" table:"-"`
 
-	leaderTime     protocol.Timestamp
-	disputeHolders []protocol.PeerID
-	hasKeptCopy    bool
-	parity         protocol.ParityStatus
+	leaderTime         protocol.Timestamp
+	disputeHolders     []protocol.PeerID
+	hasKeptCopy        bool
+	orphanedChunkCount int64
+	parity             protocol.ParityStatus
 }
 
 // Outage tells what would restore the majority of a group.

@@ -126,13 +126,20 @@ func (a *Admin) findHeldCopies(
 	}
 	var current, kept []RecordedCopy
 	switch {
-	case detail == PreviewCounts && group != markerGroup: // The loads of markerGroup include its markers, so only its records tell.
+	case detail == PreviewCounts && group != markerGroup && status.Chunks.Count == 0: // The loads include markers and chunks, so then only the records tell.
 		for _, load := range loads {
 			held := getHeldCopies(load.Holder)
 			held.DocumentCount, held.DecodableCount = load.UndecodableCount, load.ObjectCount-load.UndecodableCount
 		}
-	case len(loads) == 1:
-		current, err = a.listRecordedCopies(ctx, group, protocol.ListRecords{Holder: loads[0].Holder, ExcludedHolders: excluded}, isSelected)
+	case len(loads) == 1 || status.Chunks.Count > 0: // Only a listing of one holder finds the documents of its chunks.
+		for index := 0; index < len(loads) && err == nil; index++ {
+			var listed []RecordedCopy
+			listed, err = a.listRecordedCopies(ctx, group, protocol.ListRecords{Holder: loads[index].Holder, ExcludedHolders: excluded}, func(protocol.PeerID) bool { return true })
+			for _, recorded := range listed {
+				recorded.Holder = loads[index].Holder
+				current = append(current, recorded)
+			}
+		}
 	case len(loads) > 1:
 		current, err = a.listRecordedCopies(ctx, group, protocol.ListRecords{ExcludedHolders: excluded}, isSelected)
 	}

@@ -40,6 +40,7 @@ var verdictRules = append([]verdictRule{
 	findSlowWitnesses,
 	findDegradedGroups,
 	findKeptCopies,
+	findOrphanedChunks,
 	findLongAbsences,
 	findOutdatedPeers,
 	findUnfinishedUpgrade,
@@ -202,7 +203,7 @@ func findDisputedGroups(s *Survey) health.Finding {
 }
 
 func findLostDocuments(s *Survey) health.Finding {
-	return reportCount(s.Status.LostCount, "document", health.LevelFailed, "documents_lost",
+	return s.reportCopyCount(s.Status.LostCount, health.LevelFailed, "documents_lost",
 		"%s lost: the holder is revoked, or the copy is missing or corrupt"+s.describeParityFailure(),
 		"list the names with 'custody ls --stranded', and store them again with 'custody import --repair-only' or delete them. If a revoked holder is in safe hands, run 'custody salvage ID'")
 }
@@ -237,7 +238,7 @@ func findStrandedDocuments(s *Survey) health.Finding {
 	if s.Status.UsesParity() {
 		level = health.LevelFailed
 	}
-	return reportCount(s.Status.StrandedCount, "document", level, "documents_stranded",
+	return s.reportCopyCount(s.Status.StrandedCount, level, "documents_stranded",
 		"%s stranded: the holder does not answer, and may only be switched off, or its disk fails reads"+s.describeParityFailure(),
 		nextStep+". 'custody ls --stranded' lists the documents and their holders")
 }

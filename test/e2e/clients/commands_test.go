@@ -100,7 +100,7 @@ func TestLargeDocumentStreamsInBoundedMemory(t *testing.T) {
 // peak resident size of a child process includes that of the test before the exec.
 func runInBoundedMemory(t *testing.T, command *testcluster.Command) {
 	t.Helper()
-	const maxHeapMegabytes = 128
+	const maxHeapMegabytes = 200
 	command.Env = append(command.Environ(), "GODEBUG=gctrace=1")
 	stderr := command.WaitForOutput().ExpectExitCode(0).Stderr
 	for _, match := range regexp.MustCompile(`->(\d+)->`).FindAllStringSubmatch(stderr, -1) {

@@ -20,12 +20,60 @@ func (t *Table) DescribeProtection(source *records.Object, record *protocol.Reco
 	}
 }
 
+// DescribeHolder reports whether holder has source or one of its chunks, and whether parity decodes all those, and a damaged source.
+func (t *Table) DescribeHolder(source *records.Object, holder protocol.PeerID, excluded stripes.Exclusion) (isHolder, isDecodable bool) {
+	stored := t.ledger.Records
+	if stored.GetHolder(source) != holder && (stored.GetChunkCount() == 0 || !stored.GetManifestLink(source).IsManifest()) {
+		return false, false
+	}
+	parts, _ := stored.ListParts(source)
+	isDecodable = true
+	for _, part := range parts {
+		if isHeld := stored.GetHolder(part) == holder; isHeld || part == source && source.Damage != protocol.CodeOK {
+			described := protocol.Record{Damage: part.Damage}
+			t.ledger.Stripes.DescribeProtection(part, &described, excluded)
+			isHolder, isDecodable = isHolder || isHeld, isDecodable && described.IsDecodable
+		}
+	}
+	return isHolder, isDecodable
+}
+
+// GetStatus reads every record of a group that has chunks or was rebuilt.
+func (t *Table) GetStatus() (status protocol.ChunkStatus) {
+	stored, recovery := t.ledger.Records, t.ledger.GetRecovery()
+	if status.Count = int64(stored.GetChunkCount()); status.Count == 0 && recovery == nil {
+		return status
+	}
+	isUnprotected := func(part *records.Object) bool { return !t.ledger.Stripes.SurvivesAnyHolder(part) }
+	for current := range stored.IterateContents(protocol.ObjectID{}) {
+		if current.Label.Object.IsChunk() && isUnprotected(current) {
+			status.UnprotectedCount++
+		}
+		if !stored.GetManifestLink(current).IsManifest() {
+			continue
+		}
+		parts, isComplete := stored.ListParts(current)
+		if !isUnprotected(current) && slices.ContainsFunc(parts, isUnprotected) {
+			status.UnprotectedManifestCount++
+		}
+		if !isComplete && !recovery.MayLackRecords() {
+			if status.IncompleteCount++; status.IncompleteCount <= protocol.MaxBatchCount {
+				status.Incomplete = append(status.Incomplete, current.Label.GetRef())
+			}
+		}
+	}
+	if !recovery.MayLackRecords() {
+		status.OrphanedCount = int64(len(t.listOrphanedChunks()))
+	}
+	return status
+}
+
 // ListChunks returns one page of the chunks of an upload, without the released ones.
 func (t *Table) ListChunks(caller protocol.Caller, query *protocol.ListChunks) (*protocol.RecordPage, *protocol.Error) {
 	if t.ledger.GetRecovery().IsClosed() {
 		return nil, t.ledger.NewClosedError()
 	}
-	page, size, open := &protocol.RecordPage{}, 0, t.findUpload(query.Upload)
+	page, size, open := &protocol.RecordPage{Incomplete: t.ledger.GetRecovery().MayLackRecords()}, 0, t.findUpload(query.Upload)
 	hidesAttributes := caller.IsWriteOnly() && (open == nil || open.Client != caller.ID)
 	for chunk := range t.ledger.Records.IterateChunks(query.Upload, query.Start) {
 		if size >= maxPageSize {
