@@ -73,6 +73,8 @@ type Progress struct {
 	Pause                     string        // As in control.Report, like the next two.
 	IsPausing                 bool
 	Traffic                   control.Traffic
+
+	sentByteCount uint64 // All that the peer has sent since its start.
 }
 
 // IsAwaitingProcess reports whether a process has the data directory, but does not run the peer or does not answer yet.
@@ -105,8 +107,9 @@ func (p Progress) HasOnlyDamagedCopies() bool {
 type Monitor struct {
 	directory *datadir.Directory
 	// The rate is measured since the sample with the most bytes.
-	peakTime      time.Time
-	peakByteCount int64
+	peakTime          time.Time
+	peakByteCount     int64
+	peakSentByteCount uint64
 	// lastCounts has the numbers of copies and of replicas since lastChangeTime.
 	lastCounts      [2]int
 	lastChangeTime  time.Time
@@ -156,7 +159,7 @@ func convertReport(report *control.Report) Progress {
 	status := report.Status
 	progress := Progress{
 		State: status.Record.State, IsRunning: true, IsAlerted: report.IsAlerted, IsStateUnconfirmed: report.IsStateUnconfirmed, IsEmpty: status.IsEmpty,
-		IsDraining: report.IsDraining, IsRevoked: report.IsRevoked, IsPausing: report.IsPausing, Traffic: report.Traffic,
+		IsDraining: report.IsDraining, IsRevoked: report.IsRevoked, IsPausing: report.IsPausing, Traffic: report.Traffic, sentByteCount: status.Process.NetworkSentByteCount,
 		CopyCount: status.Holder.CopyCount, ByteCount: status.Holder.ByteCount, ParityCount: status.Holder.ParityCount, ParityByteCount: status.Holder.ParityByteCount,
 		ReplicaCount: status.Witness.ReplicaCount, HasWitnessLog: report.HasWitnessLog, Damaged: report.Damaged,
 		DamagedLabelCount: report.DamagedLabelCount, HasUnlabelledBytes: report.HasUnlabelledBytes, WriteError: report.WriteError,
@@ -226,11 +229,12 @@ func scanDisk(directory *datadir.Directory, obstacle Obstacle) (Progress, error)
 // estimateTime prefers the rate that the monitor has seen, because danger lifts the limit under which the peer measured its own.
 func (m *Monitor) estimateTime(progress *Progress, peerRate units.Rate, now time.Time) {
 	if progress.ByteCount > m.peakByteCount {
-		m.peakTime, m.peakByteCount = now, progress.ByteCount
+		m.peakTime, m.peakByteCount, m.peakSentByteCount = now, progress.ByteCount, progress.sentByteCount
 	}
 	rate := float64(peerRate)
 	if elapsed := now.Sub(m.peakTime); elapsed >= minMeasurementPeriod && progress.ByteCount < m.peakByteCount {
-		rate = float64(m.peakByteCount-progress.ByteCount) / elapsed.Seconds()
+		// Concurrent handoffs end together, so for long the copies that have left can be a tiny part of what was sent.
+		rate = max(float64(m.peakByteCount-progress.ByteCount), float64(progress.sentByteCount)-float64(m.peakSentByteCount)) / elapsed.Seconds()
 	}
 	if progress.IsRateAssumed = rate == 0; progress.IsRateAssumed {
 		rate = float64(AssumedUploadRate)

@@ -30,6 +30,16 @@ func TestEstimatePrefersObservedProgress(t *testing.T) {
 	}
 }
 
+func TestEstimateCountsTheBytesOfUnfinishedHandoffs(t *testing.T) {
+	var monitor Monitor
+	start := time.Now()
+	monitor.estimateTime(&Progress{ByteCount: 60e6 + 100, sentByteCount: 1e9}, 0, start)
+	progress := Progress{ByteCount: 60e6, sentByteCount: 1e9 + 9e6}
+	if monitor.estimateTime(&progress, 0, start.Add(3*time.Second)); progress.RemainingTime != 20*time.Second {
+		t.Errorf("the remaining time is %s, expected 20s", progress.RemainingTime)
+	}
+}
+
 func TestClockCheckIgnoresOneWrongObserver(t *testing.T) {
 	for expected, offsets := range map[health.Level][3]time.Duration{
 		health.LevelOK:      {time.Hour, 0, time.Second},

@@ -1,7 +1,9 @@
 package pages
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -42,6 +44,18 @@ func (s *readingSession) getContentsURL(name string) string {
 	return description.URL
 }
 
+// waitForListing returns the JSON of the first listing of query, once that has ended.
+func (s *readingSession) waitForListing(query string) (page string) {
+	testcluster.WaitUntil(s.t, "the listing ends", func(context.Context) error {
+		page = s.sendRequest("api/listing?not_before=0&"+query, "").ExpectResult(s.t, http.StatusOK, "").Body
+		if strings.Contains(page, `"state":"partial"`) {
+			return errors.New(page)
+		}
+		return nil
+	})
+	return page
+}
+
 func TestReadingPageSendsOnlyCurrentBytesOfTheDocumentOfItsTicket(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
@@ -79,4 +93,33 @@ func TestReadingPageSendsOnlyCurrentBytesOfTheDocumentOfItsTicket(t *testing.T) 
 	address = session.getContentsURL("box/b.txt")
 	cluster.GetHolder("box/b.txt").Kill()
 	session.sendRequest(address, "").ExpectResult(t, http.StatusServiceUnavailable, "")
+}
+
+func TestReadingPageHasTheScopeOfTheGatewaysProfile(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, PausesRotation: true})
+	path := harness.WriteInputFile(t, "june.txt", "Dear Ada")
+	for _, name := range []string{"letters", "hidden-collection"} {
+		harness.CreateCollection(t, cluster, name)
+	}
+	for _, directory := range []string{"letters/", "hidden-collection/", "hidden-bucket/"} {
+		cluster.RunCommand("put", directory, path).ExpectExitCode(0)
+	}
+	startSession := func(role string) *readingSession {
+		return startReadingSession(t, harness.StartGateway(t, harness.InviteProfile(t, cluster, role, "--collection", "letters").Path))
+	}
+	reader := startSession("reader")
+	for query, expected := range map[string]string{"": `"name":"letters/"`, "search=june": `"name":"letters/june.txt"`} {
+		if page := reader.waitForListing(query); !strings.Contains(page, `"state":"complete"`) || !strings.Contains(page, expected) || strings.Contains(page, "hidden") {
+			t.Errorf("the listing %q is %s, expected a complete one with only %s", query, page, expected)
+		}
+	}
+	reader.sendRequest(reader.getContentsURL("letters/june.txt"), "").ExpectBody(t, "Dear Ada")
+	depositor := startSession("depositor")
+	for directory, session := range map[string]*readingSession{"hidden-collection/": reader, "hidden-bucket/": reader, "letters/": depositor} {
+		session.sendRequest("api/document?name="+directory+"june.txt", "").ExpectResult(t, http.StatusForbidden, "")
+		if page := session.waitForListing("prefix=" + directory); !strings.Contains(page, `"state":"failed"`) || strings.Contains(page, "june") {
+			t.Errorf("the listing of %s is %s, expected a refusal", directory, page)
+		}
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dustin/go-humanize"
+
 	"custody/client"
 	"custody/test/e2e/browser"
 	"custody/test/e2e/harness"
@@ -14,6 +16,7 @@ import (
 
 var (
 	readingDocumentCount = flag.Int("reading-documents", 0, "run TestReadingPageAnswersWithinASecond with this many documents, such as 100000")
+	readingFolderSize    = flag.Int("reading-folder-size", 1000, "documents in each folder of that test")
 	readingGroupCount    = flag.Int("reading-groups", 64, "witness groups of that test")
 )
 
@@ -36,8 +39,8 @@ func TestReadingPageAnswersWithinASecond(t *testing.T) {
 	if *readingDocumentCount == 0 {
 		t.Skip("pass -reading-documents 100000")
 	}
-	const folderSize = 1000
-	count := *readingDocumentCount
+	count, folderSize := *readingDocumentCount, *readingFolderSize
+	folderSizeText := humanize.Comma(int64(folderSize))
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 12, GroupCount: *readingGroupCount, WitnessCount: 5, PausesRotation: true})
 	writer := cluster.Client.NewBulkWriter(t.Context())
 	for index := range count {
@@ -55,10 +58,10 @@ func TestReadingPageAnswersWithinASecond(t *testing.T) {
 		waitForRows(page, "letters/")
 		for _, step := range []struct{ route, expected string }{
 			{"folder=letters/", fmt.Sprint(count/folderSize, " entr")},
-			{"folder=letters/box-0/", "1,000 entries"},
-			{"folder=letters/box-0/&page=9", "1,000 entries"},
+			{"folder=letters/box-0/", folderSizeText + " entries"},
+			{"folder=letters/box-0/&page=9", folderSizeText + " entries"},
 			{"search=no777x", "1 match among"},
-			{"search=box-0/ letter", "1,000 matches"},
+			{"search=box-0/ letter", folderSizeText + " matches"},
 			{"search=scan", "matches among"},
 		} {
 			times := browser.Evaluate[[]float64](page, fmt.Sprintf(measureRoute, step.route))

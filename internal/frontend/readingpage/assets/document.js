@@ -25,7 +25,8 @@ function createViewer(name, { viewer, url }, signal) {
       return createElement("img", { src: url, alt: name, onerror });
     case "video":
     case "audio":
-      return createElement(viewer, { src: url, controls: true, preload: "metadata", onerror });
+      // With "metadata", Chromium drops its connection after about each megabyte of a seek, and every new one reads ahead.
+      return createElement(viewer, { src: url, controls: true, preload: "auto", onerror });
     default:
       return createElement("p", { className: "muted" }, "There is no preview for this document.");
   }
