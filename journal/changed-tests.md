@@ -389,3 +389,4 @@ A reader who wrote none of them judged the last three rows.
 | The tests of `sealing/collection_test.go`, and `vector_v2.json` | Keyrings are derived instead of random, and the unreleased attributes have a deposit tag, so the vector was written again from a root key. `TestGenerationNumberDoesNotWrapAround` went with `AddGeneration`. | As strict; the vector also fixes the derivation. |
 | `WaitForProtection`, the harness of `e2e/encoding`, `TestParityStartsBesideAHolderOfThePreviousRelease`, the count in `parity_formats_test.go` | They subtract `WeakCount`. | The same condition as before, because [`UnprotectedCount` has become stricter](protected-rule.md). |
 | `TestGroupNamesWhatKeepsItFromProtecting` | With five holders it expected "not protected". Now the wait and the status must both agree with the shards that the test counts. | That second rule is gone. |
+| The dashboard's browser tests and `TestAccess`; the two tests of an evacuation's outlook | Their helpers moved to `test/e2e/browser` and `webpage`, and the outlook with its tests to `peer/volunteer`. | No assertion changed. |

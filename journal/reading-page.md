@@ -17,7 +17,9 @@ Every page of a sorted folder, and every search, needs one whole listing in the 
 A request waits 600 ms, and then gets the best that exists, labelled as partial or outdated; the page asks again until the listing has ended. A listing that nobody asks for ends after 15 s.
 Polls first were to send the age of the visit. That restarts the listing whenever the second request is slower than the first, so they echo a reading of the gateway's own clock instead.
 
-The figures are in [performance.md](../docs/performance.md#the-reading-page). The first search is bound by the listing itself, in which peers, gateway and browser shared four cores.
+The figures are in [performance.md](../docs/performance.md#the-reading-page).
+The first search misses the second for its complete answer at 1,024 groups. A bare `List` of the same archive took 0.46–0.54 s at 64 groups and 0.83–0.98 s at 1,024, on the four cores that peers, gateway and browser share.
+The page adds about 0.4 s to both, which was not profiled further: a user's first character starts the listing, and the test does not type.
 
 ## Sessions
 
@@ -33,3 +35,8 @@ where its script could have asked the open tabs for the token. Those responses n
 ## What the tests found
 
 The pager was below the rows, which put it 100 presses of Tab away. It is now above them, and sticks to the top.
+
+Three seeks in a video of 300 MB, stored as chunks, made 40 requests for 163 MB and took up to 1.1 s each: with `preload="metadata"`, Chromium drops the connection after about each megabyte.
+With `preload="auto"` they take 0.3–0.4 s, and one request each. The price is that opening a video buffers it.
+
+Without the policy on presigned responses, the test's HTML and SVG documents both ran their scripts.

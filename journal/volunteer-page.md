@@ -38,6 +38,11 @@ Traffic was counted only under a monthly limit. Without one it is now saved with
 
 Both differences are within the spread. The page has no timer, and builds its handler at the first request.
 
+## The time estimate
+
+On a real evacuation of about 20 s, the page said "About 159h53m35s left", and so would `danger --wait` have. Concurrent handoffs end together, so the rate came from the one small copy that had left.
+It now comes from the bytes that the peer has sent, if those are more.
+
 ## A wrong guess
 
 The browser test first held the evacuation with the fault proxy. The page then never said "All is well", and was right: behind that proxy a peer announces another address than the one that others reach.
