@@ -12,3 +12,15 @@ costs two cache misses. That is 11.5 CPU-seconds among 1,024 groups, for any res
 `go test ./internal/core/ledger -bench ListOneDirectory`, with 39,000 records in as many directories: **12.6 µs**, against 11.3 ms with the index switched off.
 A query with over 1,024 matches in a group still walks in ID order, and then finds a page within a few thousand records.
 So does every query while a recovered document has no name. A shallow listing of a large directory reads each record below it, to count the documents of its subdirectories.
+
+The filters put `TestBytesPerRecord` one byte over its limit. The two lengths before each name are now varints, which returns 2 bytes.
+
+## The census of `status`
+
+It stalled a leader for 53 ms at 100,000 protected documents (`-bench ProtectedGroup/CompleteStatus`), three quarters of it in cache misses on records and their histories.
+
+| Option | Judgement |
+|---|---|
+| Counters | Not built. Each handoff changes which shards share a holder, so every witness would measure a stripe for each moved object: about 4 µs, where a handoff now takes 0.28 µs. The counts also depend on the holders that the caller excludes. |
+| A scan in several events | Not built. Its counts would mix moments, and `revoke` decides by them whether a document survives. |
+| **Copy each record's holder to a dense array first, in address order** | Chosen: **29 ms**, for 3 MB of garbage. That pass takes 4 ms; half of the rest is misses on the stripes and on that array. |

@@ -10,8 +10,8 @@ import (
 const (
 	// maxDetailsBlockSize keeps an offset within 16 bits, and the compaction of one block short.
 	maxDetailsBlockSize = 32 << 10
-	// An entry is the index of its object in 4 bytes, two lengths of 2 bytes, the sealed name and the attributes.
-	detailsHeaderSize = 8
+	// An entry is the index of its object in ownerSize bytes, two lengths as varints, the sealed name and the attributes.
+	ownerSize = 4
 )
 
 type blockIndex uint32
@@ -32,10 +32,13 @@ type detailsArena struct {
 
 // parseDetails returns the fields and the size of the first of entries. An empty field is nil.
 func parseDetails(entries []byte) (name protocol.SealedName, attributes []byte, size int) {
-	nameEnd := detailsHeaderSize + int(binary.LittleEndian.Uint16(entries[4:]))
-	size = nameEnd + int(binary.LittleEndian.Uint16(entries[6:]))
-	if nameEnd > detailsHeaderSize {
-		name = entries[detailsHeaderSize:nameEnd:nameEnd]
+	nameSize, firstSize := binary.Uvarint(entries[ownerSize:])
+	attributesSize, secondSize := binary.Uvarint(entries[ownerSize+firstSize:])
+	nameStart := ownerSize + firstSize + secondSize
+	nameEnd := nameStart + int(nameSize)
+	size = nameEnd + int(attributesSize)
+	if nameEnd > nameStart {
+		name = entries[nameStart:nameEnd:nameEnd]
 	}
 	if size > nameEnd {
 		attributes = entries[nameEnd:size:size]
@@ -73,7 +76,9 @@ func (t *Table) addDetails(owner Index, name protocol.SealedName, attributes []b
 	} else if len(attributes) == 0 {
 		return
 	}
-	arena, size := &t.details, detailsHeaderSize+len(name)+len(attributes)
+	header := binary.LittleEndian.AppendUint32(make([]byte, 0, ownerSize+2*binary.MaxVarintLen16), uint32(owner))
+	header = binary.AppendUvarint(binary.AppendUvarint(header, uint64(len(name))), uint64(len(attributes)))
+	arena, size := &t.details, len(header)+len(name)+len(attributes)
 	previous := arena.open
 	if previous == 0 || arena.blocks.GetValue(previous).getFreeSize() < size {
 		arena.open = arena.blocks.AllocateValue()
@@ -82,10 +87,7 @@ func (t *Table) addDetails(owner Index, name protocol.SealedName, attributes []b
 	}
 	block, target := arena.blocks.GetValue(arena.open), t.objects.GetValue(owner)
 	target.detailsBlock, target.detailsOffset = arena.open, uint16(len(block.entries))
-	block.entries = binary.LittleEndian.AppendUint32(block.entries, uint32(owner))
-	block.entries = binary.LittleEndian.AppendUint16(block.entries, uint16(len(name)))
-	block.entries = binary.LittleEndian.AppendUint16(block.entries, uint16(len(attributes)))
-	block.entries = append(append(block.entries, name...), attributes...)
+	block.entries = append(append(append(block.entries, header...), name...), attributes...)
 	block.directories.addDirectories(name)
 	block.liveSize += size
 	arena.liveSize += size

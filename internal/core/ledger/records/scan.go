@@ -51,6 +51,25 @@ func (t *Table) IterateObjectsOf(isSelected func(protocol.PeerID) bool) iter.Seq
 	}
 }
 
+// CopySummary has, in 16 bytes, what a pass over all stripes needs of an Object.
+type CopySummary struct {
+	Holder protocol.PeerID
+	Stripe StripeIndex
+	Damage protocol.Code
+}
+
+// SummarizeCopies returns an element for each Index. It reads the records in the order of their addresses,
+// whereas the order of the stripes would cost two cache misses for each.
+func (t *Table) SummarizeCopies() []CopySummary {
+	summaries := make([]CopySummary, t.objects.GetLastIndex()+1)
+	for index := Index(1); index <= t.objects.GetLastIndex(); index++ {
+		if current := t.objects.GetValue(index); current.history != 0 {
+			summaries[index] = CopySummary{t.GetHolder(current), current.Stripe, current.Damage}
+		}
+	}
+	return summaries
+}
+
 // FindRecordedCopy returns the recorded copy of an object and its holder, or zero values.
 // It also answers while a recovery cannot vouch for the record, so a read must not use it.
 func (t *Table) FindRecordedCopy(id protocol.ObjectID) (recorded protocol.CopyRef, holder protocol.PeerID) {

@@ -11,6 +11,7 @@ import (
 // census has the counts of the documents that are in a stripe. The other documents are neither protected nor decodable.
 type census struct {
 	excluded           Exclusion
+	copies             []records.CopySummary
 	establishedCount   int64
 	protectedCount     int64 // Of those.
 	rescuedCount       int64 // Of the unavailable documents that are decodable.
@@ -67,14 +68,17 @@ func (t *Table) CompleteStatus(status *protocol.GroupStatus, includesHolders boo
 // takeCensus counts each document at its newest stripe. Of several stripes, the best one counts, although a loss would have to defeat them all.
 func takeCensus(t *Table, excluded Exclusion) *census {
 	c := &census{excluded: excluded, toleratedLossCount: math.MaxInt, decodableCounts: map[protocol.PeerID]int64{}, decodableDamagedCounts: map[protocol.PeerID]int64{}}
+	if t.GetStripeCount() > 0 {
+		c.copies = t.records.SummarizeCopies()
+	}
 	var newest spread
 	for s := range t.IterateStripes(0) {
-		newest.measureStripe(t, s, excluded)
+		c.measureStripe(&newest, s)
 		isProtecting := s.IsEstablished && (newest.survivesAnyHolder() || t.isProtecting(s)) // The available shards usually suffice, which saves a second measurement.
 		for slot := range s.Members.IterateSlots() {
-			if member := t.GetMember(s, slot); member.Stripe == s.index {
-				c.countMember(t, member, &newest)
-				if isProtecting || t.SurvivesAnyHolder(member) {
+			if c.copies[s.getColumn(slot).member].Stripe == s.index {
+				c.countMember(t, s, slot, &newest)
+				if isProtecting || t.SurvivesAnyHolder(t.GetMember(s, slot)) {
 					c.protectedCount++
 				}
 			}
@@ -83,23 +87,38 @@ func takeCensus(t *Table, excluded Exclusion) *census {
 	return c
 }
 
-func (c *census) countMember(t *Table, member *records.Object, newest *spread) {
-	holder := t.records.GetHolder(member)
-	isAvailable := t.GetAvailability(member) == Available && !c.excluded[holder]
+// measureStripe is spread.measureShards for the result of selectShards.
+func (c *census) measureStripe(shards *spread, s *Stripe) {
+	holders := make([]protocol.PeerID, 0, len(shards.shares))
+	for slot := range s.AvailableMembers.IterateSlots() {
+		holders = append(holders, c.copies[s.getColumn(slot).member].Holder)
+	}
+	for slot := range s.AvailableRows.IterateSlots() {
+		holders = append(holders, c.copies[s.rows[slot]].Holder)
+	}
+	shards.measureHolders(s, slices.DeleteFunc(holders, func(holder protocol.PeerID) bool { return c.excluded[holder] }))
+}
+
+// countMember reads the record of the member in slot only if it is unavailable.
+func (c *census) countMember(t *Table, stripe *Stripe, slot protocol.Slot, newest *spread) {
+	column := stripe.getColumn(slot)
+	member := c.copies[column.member]
+	holder, isAvailable := member.Holder, stripe.AvailableMembers.HasSlot(slot) && !c.excluded[member.Holder]
 	mayDecode := member.Damage != protocol.CodeUnrecovered
 	isEstablished, survivesHolder, toleratedCount := false, false, 0
-	for s := range t.IterateStripesOf(member) {
-		shards := newest
-		if s.index != member.Stripe {
+	for index := stripe.index; index != 0; {
+		s, shards := *t.byIndex.GetValue(index), newest
+		if s != stripe {
 			shards = &spread{}
-			shards.measureStripe(t, s, c.excluded)
+			c.measureStripe(shards, s)
 		}
+		index = s.getColumn(slot).olderStripe
 		survivesHolder = survivesHolder || mayDecode && shards.surplusCount >= shards.countShardsOn(holder)
 		if s.IsEstablished {
 			isEstablished, toleratedCount = true, max(toleratedCount, shards.countToleratedLosses(holder, isAvailable))
 		}
 	}
-	if !isAvailable && mayDecode && t.isDecodableWithout(member, c.excluded) {
+	if !isAvailable && mayDecode && t.isDecodableWithout(t.GetMember(stripe, slot), c.excluded) {
 		c.rescuedCount++
 		if member.Damage != protocol.CodeOK {
 			c.decodableDamagedCounts[holder]++
@@ -142,11 +161,6 @@ func (t *Table) selectShards(s *Stripe, excluded Exclusion) (members, rows proto
 	return members, rows
 }
 
-func (s *spread) measureStripe(t *Table, stripe *Stripe, excluded Exclusion) {
-	members, rows := t.selectShards(stripe, excluded)
-	s.measureShards(t, stripe, members, rows)
-}
-
 // measureShards replaces the contents. It looks up all holders before it compares any, so that the cache misses of those lookups overlap.
 func (s *spread) measureShards(t *Table, stripe *Stripe, members, rows protocol.SlotSet) {
 	holders := make([]protocol.PeerID, 0, len(s.shares))
@@ -156,6 +170,11 @@ func (s *spread) measureShards(t *Table, stripe *Stripe, members, rows protocol.
 	for slot := range rows.IterateSlots() {
 		holders = append(holders, t.records.GetHolder(t.GetRow(stripe, slot)))
 	}
+	s.measureHolders(stripe, holders)
+}
+
+// measureHolders takes the holder of each shard.
+func (s *spread) measureHolders(stripe *Stripe, holders []protocol.PeerID) {
 	*s = spread{surplusCount: len(holders) - stripe.ColumnSlots.CountSlots()}
 	for _, holder := range holders {
 		s.addShard(holder)
