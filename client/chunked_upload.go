@@ -16,6 +16,7 @@ import (
 
 	"custody/internal/access/sealing"
 	"custody/internal/base/concurrency"
+	"custody/internal/core/operation"
 	"custody/internal/protocol"
 )
 
@@ -39,6 +40,8 @@ type chunkedUpload struct {
 	stopRenewal context.CancelFunc
 	nextIndex   atomic.Int64
 	storedCount atomic.Int64
+	// generation is that of every chunk. The group refuses a manifest of earlier ones, so a rotation ends the upload.
+	generation KeyGeneration
 
 	mutex sync.Mutex
 	// resumed has the intact chunks of an earlier attempt that this one has not used yet. Each key has Index 0.
@@ -59,6 +62,7 @@ func (c *Client) openUpload(ctx context.Context, document target, options *PutOp
 	if err := u.requestUpload(ctx); err != nil {
 		return nil, addContextError(ctx, err)
 	}
+	u.generation = c.keys.SelectByID(document.id).GetGeneration()
 	var renewalContext context.Context
 	renewalContext, u.stopRenewal = context.WithCancel(c.lifetime)
 	go u.renewUpload(renewalContext)
@@ -231,6 +235,9 @@ func (u *chunkedUpload) storeChunk(ctx context.Context, buffer *sealing.ChunkBuf
 			err = c.storeChunkObject(ctx, chunk, onSent)
 		}
 		switch code := GetCode(err); {
+		case errors.Is(err, operation.ErrKeyRotated), err == nil && chunk.header.Attributes.KeyGeneration != u.generation:
+			keys.AwaitGeneration(u.generation + 1) // A repetition then has the new key.
+			return operation.ErrKeyRotated
 		case err == nil:
 			u.storedCount.Add(1)
 			return nil

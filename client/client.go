@@ -31,6 +31,8 @@ type Options struct {
 	SpoolDirectory string
 	// ReportWarning, if not nil, is told of what fails no call, such as a record that a listing omits because its name is forged. It may run concurrently.
 	ReportWarning func(message string)
+	// GetPassphrase is called by Open if the profile has a passphrase.
+	GetPassphrase func() (string, error)
 }
 
 // Client is a connection to an archive.
@@ -94,7 +96,7 @@ func OpenAndRun(ctx context.Context, profilePath string, options Options, run fu
 }
 
 func startClient(profilePath string, options Options) (*Client, error) {
-	loaded, err := profile.Load(profilePath)
+	loaded, err := profile.LoadProtected(profilePath, options.GetPassphrase)
 	if err != nil {
 		return nil, classifyProfileError(err)
 	}

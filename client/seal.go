@@ -155,7 +155,7 @@ func (o *sealedObject) sealHeader(writer *sealing.Writer, attributes Attributes,
 			return newLocalError(err)
 		}
 	}
-	// renewTime encodes the maps again, possibly after the caller has reused them.
+	// renewHeader encodes the maps again, possibly after the caller has reused them.
 	attributes.Metadata, attributes.Checksums = maps.Clone(attributes.Metadata), maps.Clone(attributes.Checksums)
 	o.hasDefaultTime = options.ModifiedAt.IsZero() && attributes.ModifiedAt.Equal(defaultTime)
 	attributes.ModifiedAt = attributes.ModifiedAt.Truncate(time.Millisecond).UTC()
@@ -171,11 +171,18 @@ func (o *sealedObject) buildItem(ctx context.Context, precondition Precondition)
 	return err
 }
 
-// renewTime returns the object with the current time as ModifiedAt, so that a repeated attempt is not dated before
+// canReplaceKey is false for the parts of a large document, all of which need one key generation.
+func (o *sealedObject) canReplaceKey() bool {
+	return o.id.GetCollection() != protocol.NoCollection && !o.id.IsChunk() && !o.header.Attributes.Link.IsManifest()
+}
+
+// renewHeader returns the object under the newest key generation. A default ModifiedAt becomes the current time, so that a repeated attempt is not dated before
 // the version that it replaces. If the body cannot be read it returns o, whose stream then fails for the same cause.
-func (o *sealedObject) renewTime(ctx context.Context, keys *sealing.Keys) *sealedObject {
+func (o *sealedObject) renewHeader(ctx context.Context, keys *sealing.Keys) *sealedObject {
 	renewed, attributes := *o, o.header.Attributes
-	attributes.ModifiedAt = time.Now().Truncate(time.Millisecond).UTC()
+	if o.hasDefaultTime {
+		attributes.ModifiedAt = time.Now().Truncate(time.Millisecond).UTC()
+	}
 	var err error
 	if renewed.header, err = keys.ReplaceAttributes(o.id, o.header, &attributes); err != nil || renewed.buildItem(ctx, Precondition{o.item.Precondition}) != nil {
 		return o

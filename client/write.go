@@ -41,12 +41,16 @@ func (c *Client) newWrite(ctx context.Context, object *sealedObject, options *Pu
 		w.writeResult, isRunning = w.getResult(), false
 		close(w.ended)
 	})
-	if !object.hasDefaultTime {
+	if !object.hasDefaultTime && !object.canReplaceKey() {
 		return w
 	}
 	w.state.SetRenewer(func(done func(protocol.StoreItem, io.WriterTo)) {
+		keys, hasOutdatedKey := c.keys.SelectByID(object.id), w.state.HasOutdatedKey()
 		go func() {
-			renewed := object.renewTime(ctx, c.keys.SelectByName(object.name))
+			if hasOutdatedKey {
+				keys.AwaitGeneration(object.header.Attributes.KeyGeneration + 1) // Without it the group refuses the write again.
+			}
+			renewed := object.renewHeader(ctx, keys)
 			c.session.RunEvent(func() {
 				if isRunning {
 					w.info.Attributes = renewed.header.Attributes

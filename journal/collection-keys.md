@@ -34,3 +34,14 @@ A depositor's keyring opens the names, and the attributes of its generation, but
 | Sealing an empty document | 17 µs | 278 µs |
 | Opening a header | 5 µs | 187 µs |
 | Wrapped key | 48 bytes | 1,168 bytes |
+
+## Rotation
+
+| Question | Rejected | Chosen, and why |
+|---|---|---|
+| The new key | Wrapped under the old one, and served only to valid credentials: a stolen profile and one seized disk would open it | One grant for each valid credential, which its views carry |
+| Order of the steps | One change: an interruption after group 0 would leave writers refused without a key | The generation with its grants, then the minimum, then the documents, then the mark that it is complete |
+| A client that meets a newer generation | Failing until a restart | It compares views for up to 10 s. A refused small store wraps its content key again, once. |
+| A large store in flight | Letting old chunks be published: the rotation would call that document done | The ledger judges a manifest by its lowest chunk, and the client fails early |
+| Resumption | Always the same generation: a credential that is revoked meanwhile has it | A new generation if a revoked credential has a grant of the current one |
+| The overwrite ends the protected version | Storing everything at once: one lost holder then loses documents without originals | Waves of 4,096 documents or 1 GiB, kept on the local disk under an ephemeral key until parity protects them. A crash of the command and the loss of a new holder within one wave still lose documents. |

@@ -2,9 +2,12 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
+	"custody/client"
 	"custody/internal/operator/admin"
 	"custody/internal/protocol"
 )
@@ -18,7 +21,7 @@ func newCollectionCommand(app *application) *cobra.Command {
 	app.setAdminAction(listCommand, defaultOrderTimeout, func(_ context.Context, archive *admin.Admin, _ []string) error {
 		return printList(app, archive.ListCollections())
 	})
-	command.AddCommand(newCollectionCreateCommand(app), listCommand, newCollectionSetCommand(app))
+	command.AddCommand(newCollectionCreateCommand(app), listCommand, newCollectionSetCommand(app), newCollectionRotateCommand(app))
 	return command
 }
 
@@ -68,6 +71,48 @@ hold=on makes the witnesses refuse every delete and overwrite, also an administr
 		}
 		return app.printObject(changed)
 	})
+}
+
+func newCollectionRotateCommand(app *application) *cobra.Command {
+	var issuerOptions issuerFlags
+	command := &cobra.Command{
+		Use:   "rotate-key NAME",
+		Short: "Store each document of a collection again under a new key",
+		Long: `Store each document of a collection again under a new key, which every valid credential gets by itself. Revoke the others first.
+Readers and writers keep running, but the store of a large document that has begun must be repeated. It needs the CA key, and refuses a collection under a hold.
+
+Every document passes through this machine, which keeps about 1 GiB at a time, or one larger document, encrypted in $TMPDIR until parity protects it again.
+After an interruption or a failure, repeat the command: it continues with the documents that remain.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return issuerOptions.runWithArchive(command.Context(), app, true, func(archive *admin.Admin, issuer *admin.Issuer) error {
+				return runKeyRotation(command.Context(), app, archive, issuer, arguments[0])
+			})
+		},
+	}
+	issuerOptions.addFlags(command)
+	return command
+}
+
+func runKeyRotation(ctx context.Context, app *application, archive *admin.Admin, issuer *admin.Issuer, name string) error {
+	var storedCount atomic.Int64
+	bar := app.startProgressBar(func() progressState {
+		return progressState{label: fmt.Sprintf("%d documents stored", storedCount.Load())}
+	})
+	rotation, err := archive.RotateCollectionKey(ctx, issuer, name, client.ResealOptions{
+		OnStored:  func(client.Info) { storedCount.Add(1) },
+		OnFailure: func(_ string, err error) { bar.printWarning(err.Error()) },
+	})
+	bar.removeBar()
+	switch {
+	case err == nil:
+		return app.printObject(rotation)
+	case rotation.IsRotating && protocol.GetCode(err) != protocol.CodePreconditionFailed:
+		return newExitError(exitRefused, errorIncomplete, "the rotation to key generation %d has stored %d documents and is unfinished, so repeat the command: %w",
+			rotation.KeyGeneration, rotation.StoredCount, err)
+	default:
+		return explainCollectionError(err)
+	}
 }
 
 // explainCollectionError keeps the guidance about documents from following an error about a collection, whose message has the next step.

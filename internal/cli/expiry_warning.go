@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"custody/internal/access/identity"
-	"custody/internal/access/profile"
 )
 
 // warnAboutProfileExpiry leaves the errors of an invalid profile to the command. It skips a pipe, which can be read only once.
@@ -14,7 +13,7 @@ func (a *application) warnAboutProfileExpiry(path string) {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
 		return
 	}
-	if loaded, err := profile.Load(path); err == nil {
+	if loaded, err := a.readProfile(path); err == nil {
 		a.warnAboutExpiry(loaded.Credentials.Certificate)
 	}
 }

@@ -41,7 +41,7 @@ type serverConnection struct {
 }
 
 func (a *application) openServerConnection(ctx context.Context, profilePath string) (*serverConnection, error) {
-	loaded, err := profile.Load(profilePath)
+	loaded, err := a.readProfile(profilePath)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func (c *serverConnection) followRenewals(profilePath string) {
 		if status, err := os.Stat(profilePath); err != nil || !status.Mode().IsRegular() {
 			continue // A profile from a pipe or a removed disk cannot be read again.
 		}
-		loaded, err := profile.Load(profilePath)
+		loaded, err := profile.LoadProtected(profilePath, func() (string, error) { return c.profile.Passphrase, nil })
 		if err == nil {
 			err = connection.RenewCertificate(loaded.Credentials.Certificate)
 		}

@@ -42,7 +42,8 @@ func runGet(ctx context.Context, app *application, options filetree.DownloadOpti
 	if err != nil {
 		return err
 	}
-	return client.OpenAndRun(ctx, profilePath, client.Options{Timeout: app.getTimeout(client.DefaultTimeout)}, func(archive *client.Client) (err error) {
+	clientOptions := client.Options{Timeout: app.getTimeout(client.DefaultTimeout), GetPassphrase: app.getPassphraseSource(profilePath)}
+	return client.OpenAndRun(ctx, profilePath, clientOptions, func(archive *client.Client) (err error) {
 		switch {
 		case path == standardStream || isFileOfStream(path, app.stdout.Writer):
 			err = runGetToStream(ctx, app, archive, options, app.stdout, app.stderr)

@@ -38,7 +38,7 @@ func (f *issuerFlags) loadIssuer(app *application) (*admin.Issuer, *profile.Prof
 	if err != nil {
 		return nil, nil, err
 	}
-	issuer.Register = getProfileLayout(profilePath).GetRegister(operator)
+	issuer.Register, issuer.ReadProfile = getProfileLayout(profilePath).GetRegister(operator), app.readProfile
 	return issuer, operator, nil
 }
 

@@ -29,7 +29,7 @@ func newKeysBackupCommand(app *application) *cobra.Command {
 		Use:   "backup --out FILE",
 		Short: "Write the CA, sealing and order keys to one passphrase-protected file",
 		Long: "Write the CA key, the administrator's profile with the sealing and order keys, and the list of credentials to one file in the age format.\n" +
-			"Without the sealing key no document can be read again." + passphraseHelp,
+			"Without the sealing key no document can be read again. The file also restores the keys of every collection, present or future." + passphraseHelp,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			passphrase, err := app.readPassphrase(passphrasePath, "Passphrase: ", "Repeat the passphrase: ")
@@ -52,22 +52,34 @@ func newKeysBackupCommand(app *application) *cobra.Command {
 	return command
 }
 
-// readPassphrase returns the passphrase in NFC and without surrounding white space, because
+func (a *application) readPassphrase(path string, prompts ...string) (string, error) {
+	return a.selectPassphrase(path, passphraseVariable, prompts...)
+}
+
+// selectPassphrase returns the passphrase in NFC and without surrounding white space, because
 // a difference that the user cannot see would make a backup impossible to restore.
-func (a *application) readPassphrase(path string, prompts ...string) (passphrase string, err error) {
+func (a *application) selectPassphrase(path, variable string, prompts ...string) (passphrase string, err error) {
 	if path != "" {
 		passphrase, err = textfile.ReadFile(path)
 		passphrase, _, _ = strings.Cut(passphrase, "\n")
-	} else if passphrase = os.Getenv(passphraseVariable); passphrase == "" {
+	} else if passphrase = os.Getenv(variable); passphrase == "" {
 		passphrase, err = a.promptForPassphrase(prompts)
 	}
 	return norm.NFC.String(strings.TrimSpace(passphrase)), err
 }
 
+// findTerminal returns the standard input, or nil if that is no terminal.
+func (a *application) findTerminal() *os.File {
+	if file, isFile := a.stdin.(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
+		return file
+	}
+	return nil
+}
+
 // promptForPassphrase asks once for each prompt, and requires equal answers.
 func (a *application) promptForPassphrase(prompts []string) (string, error) {
-	terminal, isFile := a.stdin.(*os.File)
-	if !isFile || !term.IsTerminal(int(terminal.Fd())) {
+	terminal := a.findTerminal()
+	if terminal == nil {
 		return "", newUsageError("no passphrase: pass --passphrase-file, set %s, or run the command in a terminal", passphraseVariable)
 	}
 	var passphrase string

@@ -37,6 +37,7 @@ func (a *application) runWithClient(ctx context.Context, run func(*client.Client
 	}
 	archive, err := client.Open(ctx, path, client.Options{
 		Timeout: a.getTimeout(client.DefaultTimeout), ReportWarning: func(message string) { a.printNotice("warning: %s", message) },
+		GetPassphrase: a.getPassphraseSource(path),
 	})
 	if err != nil {
 		return err

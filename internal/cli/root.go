@@ -31,9 +31,10 @@ type application struct {
 	timeout     time.Duration // Zero if --timeout was not given.
 	isJSON      bool
 
-	hasStarted    bool // Whether the command line was valid, so that the command's RunE began.
-	expiryWarning sync.Once
-	outputQueues  []*outputQueue // Those of a service.
+	hasStarted        bool // Whether the command line was valid, so that the command's RunE began.
+	expiryWarning     sync.Once
+	passphraseSources sync.Map       // By the path of a profile.
+	outputQueues      []*outputQueue // Those of a service.
 }
 
 // Run executes one command line, reports its error, and returns the exit code.
@@ -81,7 +82,7 @@ func newRootCommand(app *application) *cobra.Command {
 	addCommandGroup(root, "Volunteer", newVolunteerCommands(app)...)
 	addCommandGroup(root, "Administrator", newAdministratorCommands(app)...)
 	addCommandGroup(root, "Measurement", newBenchCommand(app))
-	root.AddCommand(newWhoamiCommand(app), newVersionCommand(app))
+	root.AddCommand(newWhoamiCommand(app), newPassphraseCommand(app), newVersionCommand(app))
 	app.prepareCommands(root)
 	return root
 }
@@ -153,6 +154,6 @@ func (a *application) loadProfile() (loaded *profile.Profile, path string, err e
 	if path, err = a.getProfilePath(); err != nil {
 		return nil, "", err
 	}
-	loaded, err = profile.Load(path)
+	loaded, err = a.readProfile(path)
 	return loaded, path, err
 }

@@ -31,6 +31,8 @@ type Profile struct {
 	OrderSigningKey Key `toml:"order_signing_key,omitempty"`
 	// LacksKeyCheck marks a profile of an earlier release, whose sealing key and group count may be wrong. Encode keeps that mark.
 	LacksKeyCheck bool `toml:"-"`
+	// Passphrase, unless empty, makes Save encrypt the file. Encode ignores it.
+	Passphrase string `toml:"-"`
 	Membership
 	// Collections replaces SealingKey if the certificate is restricted to collections.
 	Collections []Collection `toml:"collections,omitempty"`
@@ -45,16 +47,24 @@ type document struct {
 // It is all that they check, and all that a profile has whose certificate they have issued.
 var keyCheckPattern = regexp.MustCompile(`# sealing_key_check: (\S+)`)
 
-// Load reads and validates a profile file.
-func Load(path string) (*Profile, error) {
-	text, err := os.ReadFile(path)
+// Load reads and validates a profile file without a passphrase.
+func Load(path string) (*Profile, error) { return LoadProtected(path, nil) }
+
+// LoadProtected is Load for any profile. It calls getPassphrase, which may be nil, only if the file has a passphrase.
+func LoadProtected(path string, getPassphrase func() (string, error)) (*Profile, error) {
+	file, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read profile: %w", err)
+	}
+	text, passphrase, err := unlockText(file, getPassphrase)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	profile, err := Parse(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a valid profile of a reader, writer or administrator: %w", path, err)
 	}
+	profile.Passphrase = passphrase
 	return profile, nil
 }
 
@@ -127,6 +137,9 @@ func (p *Profile) Encode() ([]byte, error) {
 // Save durably replaces the file at path, with mode 0600.
 func (p *Profile) Save(path string) error {
 	text, err := p.Encode()
+	if err == nil && p.Passphrase != "" {
+		text, err = EncryptText(text, p.Passphrase)
+	}
 	if err != nil {
 		return fmt.Errorf("profile %s: %w", path, err)
 	}

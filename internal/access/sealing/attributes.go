@@ -28,6 +28,8 @@ type Attributes struct {
 	Checksums   map[string]string // Value by algorithm name. The values are stored, not verified.
 	// Link is zero unless the document is stored in chunks. It is authenticated, and not encrypted.
 	Link protocol.ManifestLink
+	// KeyGeneration is that under which the version is sealed, or 0 outside a collection. A store ignores it.
+	KeyGeneration KeyGeneration
 }
 
 // The range of ModifiedAt is that of RFC 3339. Any other stored time reads as the nearest limit, so that it breaks no listing.
@@ -46,6 +48,10 @@ func (a *Attributes) GetETag() string {
 
 // SealAttributes encrypts attributes and binds them to an object. It refuses a result above MaxAttributesSize.
 func (k *Keys) SealAttributes(id protocol.ObjectID, attributes *Attributes) ([]byte, error) {
+	return k.getLatest().sealAttributes(id, attributes)
+}
+
+func (k *Keys) sealAttributes(id protocol.ObjectID, attributes *Attributes) ([]byte, error) {
 	if k.denial != nil {
 		return nil, k.denial
 	}
@@ -101,7 +107,7 @@ func (k *Keys) OpenAttributes(id protocol.ObjectID, sealed []byte) (Attributes, 
 	if err != nil {
 		return Attributes{}, newCorruptError("the attributes of object %s: %v", id, err)
 	}
-	attributes.Link = link
+	attributes.Link, attributes.KeyGeneration = link, keys.generation
 	return attributes, nil
 }
 

@@ -43,7 +43,8 @@ func (k *Keys) ReplaceAttributes(id protocol.ObjectID, header *Header, attribute
 }
 
 func (k *Keys) sealHeader(id protocol.ObjectID, name protocol.SealedName, attributes *Attributes, contentKey []byte) (*Header, error) {
-	sealedAttributes, err := k.SealAttributes(id, attributes)
+	k = k.getLatest()
+	sealedAttributes, err := k.sealAttributes(id, attributes)
 	if err != nil {
 		return nil, err
 	}
@@ -55,10 +56,9 @@ func (k *Keys) sealHeader(id protocol.ObjectID, name protocol.SealedName, attrib
 	if err != nil {
 		return nil, err
 	}
-	return &Header{
-		Name: name, SealedAttributes: sealedAttributes, Attributes: *attributes,
-		encoded: append(encoded, wrappedKey...), contentKey: contentKey,
-	}, nil
+	header := &Header{Name: name, SealedAttributes: sealedAttributes, Attributes: *attributes, encoded: append(encoded, wrappedKey...), contentKey: contentKey}
+	header.Attributes.KeyGeneration = k.GetGeneration()
+	return header, nil
 }
 
 // ReadHeader consumes exactly the header of a sealed object, and verifies that it belongs to id.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"custody/internal/protocol"
 )
@@ -20,6 +21,12 @@ type Keychain struct {
 
 // Collections has what one credential knows of the collections. It is safe for concurrent use, and the zero value is empty.
 type Collections struct {
+	// Refresh, if not nil, asks the archive for grants, and returns after any resulting Update.
+	Refresh func() error
+
+	waitMutex sync.Mutex // Lets one caller at a time wait for a grant.
+	failedAt  time.Time  // The end of the last such wait that got none.
+
 	mutex   sync.Mutex // Serializes the writers of current.
 	current atomic.Pointer[collectionIndex]
 }
@@ -116,10 +123,50 @@ func (c *Collections) Update(keyrings []*Keyring, reservedNames map[string]proto
 		if err != nil {
 			return err
 		}
+		keys.source = c
 		if known := updated.byID[keyring.ID]; known == nil || known.GetGeneration() < keys.GetGeneration() {
 			updated.byName[keyring.Name], updated.byID[keyring.ID] = keys, keys
 		}
 	}
 	c.current.Store(updated)
 	return nil
+}
+
+const (
+	// grantTimeout covers the gossip of a grant, which the administrator has published before any object had its generation.
+	grantTimeout      = 10 * time.Second
+	grantPollInterval = 500 * time.Millisecond
+)
+
+// getLatest returns k with the generations that the credential has received since its selection.
+func (k *Keys) getLatest() *Keys {
+	if k.source == nil {
+		return k
+	}
+	return k.source.getIndex().byID[k.collection]
+}
+
+// AwaitGeneration waits for the grant of a generation that a rotation has introduced, and reports whether the credential has it.
+func (k *Keys) AwaitGeneration(generation KeyGeneration) bool {
+	return k.awaitGeneration(generation).GetGeneration() >= generation
+}
+
+// awaitGeneration returns getLatest. After a wait that got no grant it does not wait again at once, because a listing would wait for each record.
+func (k *Keys) awaitGeneration(generation KeyGeneration) *Keys {
+	c, isLacking := k.source, func() bool { return k.getLatest().GetGeneration() < generation }
+	if c == nil || c.Refresh == nil || !isLacking() {
+		return k.getLatest()
+	}
+	c.waitMutex.Lock()
+	defer c.waitMutex.Unlock()
+	for startedAt := time.Now(); isLacking() && time.Since(c.failedAt) > grantTimeout; {
+		switch err := c.Refresh(); {
+		case !isLacking():
+		case err != nil || time.Since(startedAt) > grantTimeout:
+			c.failedAt = time.Now()
+		default:
+			time.Sleep(grantPollInterval)
+		}
+	}
+	return k.getLatest()
 }

@@ -54,7 +54,8 @@ type Keys struct {
 	contentHashes    hashPool
 	generations      []generationKeys // In ascending order, and empty only beside denial.
 	collection       protocol.CollectionID
-	denial           error // Nil unless these Keys stand for some that the credential lacks.
+	source           *Collections // Has any later generations. Nil unless a Keychain has selected the keys of a collection.
+	denial           error        // Nil unless these Keys stand for some that the credential lacks.
 }
 
 // generationKeys protect the attributes and the body of a version.
@@ -137,9 +138,13 @@ func (k *Keys) findGeneration(id protocol.ObjectID, sealedAttributes []byte) (*g
 	if !isValid || sealedAttributes[0] != k.formatVersion {
 		return nil, nil, newCorruptError("the attributes of object %s do not have format version %d", id, k.formatVersion)
 	}
+	if generation > k.GetGeneration() {
+		k = k.awaitGeneration(generation)
+	}
 	index := slices.IndexFunc(k.generations, func(keys generationKeys) bool { return keys.generation == generation })
 	if index < 0 {
-		return nil, nil, protocol.NewError(protocol.CodeDenied, "object %s has key generation %d, which the profile lacks; its newest is %d",
+		return nil, nil, protocol.NewError(protocol.CodeDenied, "object %s has key generation %d, which the profile lacks; its newest is %d: "+
+			"retry, or ask the administrator to run 'custody renew PROFILE'",
 			id, generation, k.getNewestGeneration().generation)
 	}
 	return &k.generations[index], ciphertext, nil

@@ -46,6 +46,19 @@ func (l *Ledger) checkDiscard(command *protocol.DiscardVersions) *protocol.Error
 	return nil
 }
 
+// getLowestGeneration includes the chunks of a manifest, because a rotation judges a document by its own attributes.
+func (l *Ledger) getLowestGeneration(item *protocol.StoreItem) protocol.KeyGeneration {
+	lowest := protocol.GetKeyGeneration(item.Attributes)
+	link, _ := protocol.CutManifestLink(item.Attributes)
+	for _, index := range item.Chunks {
+		if chunk := l.records.FindObject(link.Upload.GetChunkID(index)); chunk != nil {
+			_, attributes := l.records.GetDetails(chunk)
+			lowest = min(lowest, protocol.GetKeyGeneration(attributes))
+		}
+	}
+	return lowest
+}
+
 // checkStoreItem returns the result that the commit of an item of client would have now.
 // A commit checks again, so a rule also binds the stores that were pending.
 func (l *Ledger) checkStoreItem(client protocol.PeerID, item *protocol.StoreItem, current *records.Object) protocol.Code {
@@ -55,7 +68,7 @@ func (l *Ledger) checkStoreItem(client protocol.PeerID, item *protocol.StoreItem
 		if l.collections.ReservesName(item.Name) {
 			return protocol.CodeNameReserved
 		}
-	case protocol.GetKeyGeneration(item.Attributes) < l.collections.FindByID(collection).MinGeneration:
+	case l.getLowestGeneration(item) < l.collections.FindByID(collection).MinGeneration:
 		return protocol.CodeKeyOutdated
 	case current != nil && item.Object.GetKind() == protocol.KindDocument:
 		if name, _ := l.records.GetDetails(current); len(name) > 0 && !bytes.Equal(name, item.Name) {

@@ -13,6 +13,10 @@ var ErrVersionReplaced = errors.New("it was overwritten or deleted during the re
 // ErrUndecodable is a cause of the failure of a read that has tried to decode. The code is that of the holder's failure.
 var ErrUndecodable = errors.New("parity cannot supply it")
 
+// ErrKeyRotated is the refusal of a store that has used an earlier key generation than its collection accepts.
+var ErrKeyRotated = protocol.NewError(protocol.CodeSuperseded, "the key of the collection was rotated, so the document is unchanged: "+
+	"store it again, and if that fails too, ask the administrator to run 'custody renew PROFILE'")
+
 var errReplacementDenied = protocol.NewError(protocol.CodeDenied,
 	"the document exists, and role %s does not permit replacing it, even if it is lost: ask a writer, or choose another name", protocol.RoleDepositor)
 
@@ -39,6 +43,8 @@ func newWriteError(code protocol.Code, precondition protocol.Precondition) error
 		return errReplacementDenied
 	case code == protocol.CodeNameReserved:
 		return protocol.NewError(protocol.CodeDenied, "the bucket is a collection, and the profile has no keys for it: the administrator must run 'custody invite --collection NAME'")
+	case code == protocol.CodeKeyOutdated:
+		return ErrKeyRotated
 	case code == protocol.CodeHeld:
 		return protocol.NewError(protocol.CodeDenied, "the collection is under a hold, which forbids every delete and overwrite until the administrator runs 'custody collection set NAME hold=off'")
 	case code == protocol.CodeNameCollision:

@@ -24,12 +24,13 @@ type Write struct {
 	// since is a position from before the write could first take effect. It is nil until the write has been streamed.
 	since *protocol.Position
 
-	renewer      Renewer // Optional. Nil once the write has ended.
-	needsRenewal bool
-	outdatedAt   reactor.Instant // If not zero, a first stream that begins later needs a renewal too.
+	renewer        Renewer // Optional. Nil once the write has ended.
+	needsRenewal   bool
+	hasOutdatedKey bool            // The group has refused the key generation of the item.
+	outdatedAt     reactor.Instant // If not zero, a first stream that begins later needs a renewal too.
 }
 
-// Renewer rebuilds an object whose attributes include the time of its store. It calls done once, inside an event.
+// Renewer rebuilds an object whose attributes include the time of its store, or whose key may be outdated. It calls done once, inside an event.
 type Renewer func(done func(item protocol.StoreItem, body io.WriterTo))
 
 // NewWrite returns a Write that has not started. It may be called on any goroutine.
@@ -51,6 +52,9 @@ func (w *Write) SetAge(now reactor.Instant, age time.Duration) {
 
 // GetSince returns a position that the group had applied before the write could take effect, or nil if it was never sent.
 func (w *Write) GetSince() *protocol.Position { return w.since }
+
+// HasOutdatedKey tells the Renewer that the group has refused the object's key generation.
+func (w *Write) HasOutdatedKey() bool { return w.hasOutdatedKey }
 
 // IsRepeated reports whether the version of GetResult is that of an earlier write with the same key, whose item may differ.
 func (w *Write) IsRepeated() bool { return w.isRepeated }
@@ -134,7 +138,9 @@ func (w *Write) recordResult(outcome *protocol.Outcome, index int) {
 	if code == protocol.CodeOK {
 		w.version = version
 	}
-	if code != protocol.CodeSuperseded && code != protocol.CodeCorrupt && code != protocol.CodeOverloaded {
+	if code == protocol.CodeKeyOutdated && w.renewer != nil && !w.hasOutdatedKey {
+		w.hasOutdatedKey, w.needsRenewal = true, true
+	} else if code != protocol.CodeSuperseded && code != protocol.CodeCorrupt && code != protocol.CodeOverloaded {
 		w.endWrite()
 	}
 }

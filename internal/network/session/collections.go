@@ -1,12 +1,24 @@
 package session
 
 import (
+	"context"
+	"time"
+
 	"custody/internal/access/sealing"
 	"custody/internal/protocol"
 )
 
 // GetCollections returns the keys of the credential's collections, which follow the grants that the session receives.
 func (s *Session) GetCollections() *sealing.Collections { return &s.collections }
+
+// grantRefreshTimeout bounds one comparison of views for which a read or a store waits.
+const grantRefreshTimeout = 10 * time.Second
+
+func (s *Session) refreshGrants() error {
+	ctx, cancel := context.WithTimeout(s.lifetime, grantRefreshTimeout)
+	defer cancel()
+	return s.Refresh(ctx)
+}
 
 // updateCollections runs as an event after each comparison of views, before any answer that depends on that comparison.
 func (s *Session) updateCollections() {

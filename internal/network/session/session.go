@@ -84,7 +84,7 @@ func Start(membership *profile.Membership, options Options) (*Session, error) {
 	if err := cmp.Or(err, s.collections.Update(options.Keyrings, nil)); err != nil {
 		return nil, err
 	}
-	s.grantKey = sealing.NewGrantKey(privateKey)
+	s.grantKey, s.collections.Refresh = sealing.NewGrantKey(privateKey), s.refreshGrants
 	s.pacer = fanout.NewPacer(linkProber{s})
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.table = directory.NewTable(s.archive)

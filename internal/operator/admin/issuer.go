@@ -39,6 +39,8 @@ type Issuer struct {
 	CurrentEpoch profile.Duration
 	// Register records each certificate that the Issuer creates or renews.
 	Register Register
+	// ReadProfile loads a profile that is to be renewed. It is initially profile.Load, which refuses one with a passphrase.
+	ReadProfile func(path string) (*profile.Profile, error)
 	// ListUnnamedPeers is that of an Admin. It is initially nil, and then the register and Contacts stand in for it.
 	ListUnnamedPeers func() ([]protocol.PeerID, error)
 
@@ -78,6 +80,7 @@ func parseIssuer(operator *profile.Profile, authorityText string) (*Issuer, erro
 
 func newIssuer(authority *identity.Authority, operator *profile.Profile) *Issuer {
 	issuer := &Issuer{Contacts: operator.Contacts, StableContacts: operator.StableContacts, Lifetime: identity.DefaultLifetime, authority: authority, operator: operator}
+	issuer.ReadProfile = profile.Load
 	if operator.HasSignedKeyCheck() {
 		issuer.ConfirmKeys()
 	}

@@ -1,19 +1,13 @@
 package admin
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"strings"
-	"unicode/utf8"
-
-	"filippo.io/age"
-	"filippo.io/age/armor"
 
 	"custody/internal/access/profile"
 	"custody/internal/base/fsutil"
@@ -22,12 +16,7 @@ import (
 	"custody/internal/protocol"
 )
 
-const (
-	keyBackupVersion = 1
-	maxKeyBackupSize = 1 << 30
-	// MinPassphraseLength is the smallest number of characters in the passphrase of a new backup.
-	MinPassphraseLength = 12
-)
+const keyBackupVersion = 1
 
 // keyBackup is the plaintext of a backup file: JSON inside an ASCII-armored age file with a scrypt recipient.
 type keyBackup struct {
@@ -39,14 +28,7 @@ type keyBackup struct {
 
 // WriteKeyBackup writes the CA key, the administrator's profile and the register, encrypted under a passphrase, to a path that does not exist.
 func (i *Issuer) WriteKeyBackup(path, passphrase string) error {
-	if length := utf8.RuneCountInString(passphrase); length < MinPassphraseLength {
-		return protocol.NewError(protocol.CodeInvalid, "the passphrase has %d characters, expected at least %d", length, MinPassphraseLength)
-	}
-	// Nobody could type such a passphrase. A file in UTF-16 without a byte order mark yields NUL characters.
-	if !utf8.ValidString(passphrase) || strings.ContainsAny(passphrase, "\x00\r\uFFFD") {
-		return protocol.NewError(protocol.CodeInvalid, "the passphrase is not one line of UTF-8 text: save its file as UTF-8")
-	}
-	if err := CheckPathIsUnused(path); err != nil {
+	if err := cmp.Or(profile.ValidatePassphrase(passphrase), CheckPathIsUnused(path)); err != nil {
 		return err
 	}
 	operator := *i.operator
@@ -74,18 +56,11 @@ func (i *Issuer) WriteKeyBackup(path, passphrase string) error {
 }
 
 func (b *keyBackup) encryptContents(passphrase string) ([]byte, error) {
-	recipient, err := age.NewScryptRecipient(passphrase)
+	plaintext, err := json.Marshal(b)
 	if err != nil {
 		return nil, err
 	}
-	var file bytes.Buffer
-	armored := armor.NewWriter(&file)
-	encrypted, err := age.Encrypt(armored, recipient)
-	if err != nil {
-		return nil, err
-	}
-	err = errors.Join(json.NewEncoder(encrypted).Encode(b), encrypted.Close(), armored.Close())
-	return file.Bytes(), err
+	return profile.EncryptText(plaintext, passphrase)
 }
 
 // verifyFile opens path as a restore does, and compares its keys with those of b.
@@ -152,19 +127,13 @@ func readKeyBackup(path, passphrase string) (*keyBackup, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := age.NewScryptIdentity(passphrase)
+	plaintext, err := profile.DecryptText(armored, passphrase)
 	if err != nil {
 		return nil, err
 	}
-	decrypted, err := age.Decrypt(armor.NewReader(strings.NewReader(armored)), key)
-	if errors.Is(err, age.ErrIncorrectIdentity) {
-		return nil, errors.New("the passphrase is wrong")
-	} else if err != nil {
-		return nil, fmt.Errorf("it is damaged, or was not written by 'custody keys backup': %w", err)
-	}
 	var backup keyBackup
-	if err := json.NewDecoder(io.LimitReader(decrypted, maxKeyBackupSize)).Decode(&backup); err != nil {
-		return nil, fmt.Errorf("it is damaged: %w", err)
+	if err := json.Unmarshal(plaintext, &backup); err != nil {
+		return nil, fmt.Errorf("it was not written by 'custody keys backup': %w", err)
 	}
 	if backup.Version != keyBackupVersion {
 		return nil, fmt.Errorf("format version is %d, expected %d: use a newer release", backup.Version, keyBackupVersion)

@@ -102,7 +102,7 @@ func (a *Admin) createKeyGrants(issuer *Issuer, states protocol.CollectionSet) (
 	for _, credential := range mergeCredentials(append(local, published...)) {
 		owner := credential.getCaller()
 		key, err := issuer.getRootKey().OpenGrantKey(owner, []byte(credential.SealedGrantKey))
-		if err != nil || credential.Expiry.Before(time.Now()) || readTable(a, func(table *directory.Table) bool { return table.Orders.IsCallerRevoked(owner) }) {
+		if err != nil || credential.Expiry.Before(time.Now()) || a.isRevoked(credential) {
 			continue
 		}
 		for _, state := range states {

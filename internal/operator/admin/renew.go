@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"custody/internal/access/profile"
 	"custody/internal/base/concurrency"
 	"custody/internal/network/transport"
 	"custody/internal/protocol"
@@ -124,7 +123,7 @@ func (i *Issuer) renewProfile(path string) error {
 	if err != nil {
 		return err
 	}
-	renewed, err := profile.Load(path)
+	renewed, err := i.ReadProfile(path)
 	if err != nil {
 		return err
 	}
