@@ -17,11 +17,11 @@ const (
 	statusPollInterval = time.Second
 )
 
-// waitForProtection is the protect phase. It does not wait for a group that cannot add parity.
+// waitForProtection is the protect phase. It waits neither for a group that cannot add parity, nor for weak stripes, which only rotation disperses.
 func (b *benchmark) waitForProtection(ctx context.Context) error {
 	return b.waitForParity(ctx, func(statuses []*protocol.GroupStatus) error {
 		for rank, status := range statuses {
-			if status.Parity.UnprotectedCount > 0 && status.Parity.Obstacle == protocol.ObstacleNone {
+			if status.Parity.UnprotectedCount > status.Parity.WeakCount && status.Parity.Obstacle == protocol.ObstacleNone {
 				return fmt.Errorf("group %d has %d unprotected documents", b.Shard.getIndex(rank), status.Parity.UnprotectedCount)
 			}
 		}
