@@ -15,7 +15,7 @@ func getCollectionObjectID(name string) protocol.ObjectID {
 // changeCollection applies the next revision of testCollection.
 func (f *fixture) changeCollection(change func(*protocol.Collection)) {
 	f.t.Helper()
-	state := f.GetCollections().FindByID(testCollection)
+	state := f.GetCollections().GetStates().FindByID(testCollection)
 	state.ID, state.Name, state.Revision = testCollection, sealName("letters"), state.Revision+1
 	change(&state)
 	if reply := f.applyCommand(writer, &protocol.ChangeCollection{State: state}).(*protocol.CollectionStates); !reply.States[0].HasState(state) {
@@ -70,7 +70,7 @@ func TestAHoldRefusesDeletesUntilALaterRevisionEndsIt(t *testing.T) {
 	f := newFixture(t)
 	f.changeCollection(func(*protocol.Collection) {})
 	f.storeInCollection("a", 1)
-	released := f.GetCollections()
+	released := f.GetCollections().GetStates()
 	f.changeCollection(func(state *protocol.Collection) { state.IsHeld = true })
 	f.applyCommand(witnessPeer, &protocol.SetCollections{States: released}) // As from a leader with an outdated directory.
 	deleteObject := func() protocol.Message {
@@ -105,12 +105,12 @@ func TestAnUnconfirmedDeleteWithholdsAHeldDocumentOnlyAfterARelease(t *testing.T
 func TestAnIDBelongsToOneNameForGood(t *testing.T) {
 	f := newFixture(t)
 	f.changeCollection(func(state *protocol.Collection) { state.IsWithdrawn = true })
-	known := f.GetCollections()[0]
+	known := f.GetCollections().GetStates()[0]
 	for _, rival := range []protocol.Collection{{ID: known.ID, Name: sealName("photos")}, {ID: known.ID + 1, Name: known.Name}} {
 		for rival.Revision = 1; rival.Revision <= 2; rival.Revision++ {
 			for _, command := range []protocol.Command{&protocol.ChangeCollection{State: rival}, &protocol.SetCollections{States: []protocol.Collection{rival}}} {
-				if reply := f.applyCommand(writer, command).(*protocol.CollectionStates); !reply.States[0].HasState(known) || len(f.GetCollections()) != 1 {
-					t.Errorf("%T of %+v yields %+v", command, rival, f.GetCollections())
+				if reply := f.applyCommand(writer, command).(*protocol.CollectionStates); !reply.States[0].HasState(known) || len(f.GetCollections().GetStates()) != 1 {
+					t.Errorf("%T of %+v yields %+v", command, rival, f.GetCollections().GetStates())
 				}
 			}
 		}

@@ -82,9 +82,9 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 		l.monitors = protocol.MonitorSet{Position: l.applied, Peers: command.Peers}
 		return &protocol.Done{}
 	case *protocol.SetCollections:
-		return l.setCollections(command.States...)
+		return l.collections.SetCollections(command.States...)
 	case *protocol.ChangeCollection:
-		return l.changeCollection(command.State)
+		return l.collections.ChangeCollection(command.State)
 	case *protocol.RaiseFormat:
 		l.RaiseFormat(command.Version)
 		return &protocol.Done{}

@@ -37,7 +37,7 @@ func (l *Ledger) BeginGeneration(route protocol.GroupConfig, replaced protocol.G
 	l.recovery = l.getRecoveryOrEmpty()
 	l.recovery.BeginRecovery(replaced, protocol.LogSummary{Applied: l.applied, LastTerm: log.LastTerm, LastIndex: projected.ledger.applied.GetIndex()})
 	for _, command := range deletes {
-		l.applyUnconfirmedDelete(command, projected.ledger.collections)
+		l.applyUnconfirmedDelete(command, projected.ledger.collections.GetStates())
 	}
 	projected.reportVersions(l.recovery)
 	for _, survivor := range projected.ledger.stripes.ListSurvivorStripes() {
@@ -64,7 +64,7 @@ func (l *Ledger) BeginGeneration(route protocol.GroupConfig, replaced protocol.G
 func (l *Ledger) applyUnconfirmedDelete(command *protocol.Delete, projected protocol.CollectionSet) {
 	target, collection := l.records.FindObject(command.Object), command.Object.GetCollection()
 	code := l.checkPrecondition(command.Object, target, command.Precondition)
-	mayBeReleased := code == protocol.CodeHeld && !l.collections.FindByID(collection).HasState(projected.FindByID(collection))
+	mayBeReleased := code == protocol.CodeHeld && !l.collections.GetStates().FindByID(collection).HasState(projected.FindByID(collection))
 	if target != nil && l.requests.FindReply(command.Token) == nil && (code == protocol.CodeOK || mayBeReleased) {
 		l.recovery.WithholdVersions(command.Object, target.Label.Version+1)
 	}

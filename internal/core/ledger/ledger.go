@@ -15,6 +15,7 @@ package ledger
 import (
 	"time"
 
+	"custody/internal/core/ledger/collections"
 	"custody/internal/core/ledger/disputes"
 	"custody/internal/core/ledger/outcomes"
 	"custody/internal/core/ledger/records"
@@ -28,22 +29,22 @@ import (
 
 // Ledger is the replicated state of one group. It implements statemachine.StateMachine, and is not safe for concurrent use.
 type Ledger struct {
-	applied     protocol.Position
-	route       protocol.GroupConfig
-	format      protocol.FormatVersion
-	monitors    protocol.MonitorSet
-	collections protocol.CollectionSet
+	applied  protocol.Position
+	route    protocol.GroupConfig
+	format   protocol.FormatVersion
+	monitors protocol.MonitorSet
 
-	records   *records.Table
-	transfers *transfers.Table
-	stripes   *stripes.Table
-	uploads   *uploads.Table
-	requests  outcomes.Window // Of stores and deletes.
-	keys      outcomes.Window // Of the applied store items that have a key.
-	wipes     wipeList
-	timeline  timeline.Timeline
-	disputes  disputes.List
-	recovery  *recoverystate.State // Nil in generation 0.
+	records     *records.Table
+	transfers   *transfers.Table
+	stripes     *stripes.Table
+	uploads     *uploads.Table
+	collections *collections.Table
+	requests    outcomes.Window // Of stores and deletes.
+	keys        outcomes.Window // Of the applied store items that have a key.
+	wipes       wipeList
+	timeline    timeline.Timeline
+	disputes    disputes.List
+	recovery    *recoverystate.State // Nil in generation 0.
 
 	handoffCount     uint64
 	handoffByteCount uint64
@@ -64,6 +65,7 @@ func New(route protocol.GroupConfig) *Ledger {
 		Records: l.records, Transfers: l.transfers, Stripes: l.stripes, GetApplied: l.GetApplied, GetGroupConfig: l.GetGroupConfig, GetFormat: l.GetFormat,
 		GetRecovery: l.GetRecovery, GetDisputes: l.GetDisputes, NewClosedError: l.newClosedError, CheckPrecondition: l.checkPrecondition, RemoveObject: l.removeObject,
 	})
+	l.collections = collections.NewTable(l.records)
 	l.timeline.Reset(l.applied)
 	if l.applied.GetGeneration() > 0 {
 		l.recovery = l.getRecoveryOrEmpty()
@@ -115,6 +117,9 @@ func (l *Ledger) GetStripes() *stripes.Table { return l.stripes }
 
 // GetUploads returns the open uploads and the released chunks.
 func (l *Ledger) GetUploads() *uploads.Table { return l.uploads }
+
+// GetCollections returns the states of the collections.
+func (l *Ledger) GetCollections() *collections.Table { return l.collections }
 
 // GetTimeline returns what identifies the applied entries.
 func (l *Ledger) GetTimeline() *timeline.Timeline { return &l.timeline }

@@ -35,7 +35,7 @@ func (l *Ledger) encodeSections() []byte {
 		Applied: l.applied, Route: l.route, HandoffCount: l.handoffCount, HandoffByteCount: l.handoffByteCount,
 		Outcomes: l.requests.ListOutcomes(), OutcomeHorizon: l.requests.GetHorizon(),
 		KeyOutcomes: l.keys.ListOutcomes(), KeyHorizon: l.keys.GetHorizon(),
-		Wipes: l.wipes.unconfirmed, Monitors: l.monitors, Collections: l.collections,
+		Wipes: l.wipes.unconfirmed, Monitors: l.monitors, Collections: l.collections.GetStates(),
 	}
 	l.timeline.WriteSnapshot(snapshot)
 	snapshot.Disputes = l.disputes
@@ -56,7 +56,8 @@ func (l *Ledger) readSections(snapshot *protocol.LedgerSnapshot) error {
 	l.wipes.unconfirmed = snapshot.Wipes
 	l.timeline.ReadSnapshot(snapshot)
 	l.uploads.ReadSnapshot(snapshot)
-	l.disputes, l.monitors, l.collections = snapshot.Disputes, snapshot.Monitors, snapshot.Collections
+	l.disputes, l.monitors = snapshot.Disputes, snapshot.Monitors
+	l.collections.SetCollections(snapshot.Collections...)
 	if l.applied.GetGeneration() > 0 {
 		l.recovery = l.getRecoveryOrEmpty()
 		l.recovery.ReadSnapshot(snapshot)

@@ -161,7 +161,7 @@ func (l *Ledger) CheckCommand(command protocol.Command) *protocol.Error {
 	case *protocol.MergeSurvivor:
 		return cmp.Or(l.getRecoveryOrEmpty().CheckCommand(command), l.checkMergeFormat(command))
 	case *protocol.DiscardVersions:
-		return cmp.Or(l.checkDiscard(command), l.getRecoveryOrEmpty().CheckCommand(command))
+		return cmp.Or(l.collections.CheckDiscard(command), l.getRecoveryOrEmpty().CheckCommand(command))
 	case *protocol.Adopt, *protocol.RecordProgress, *protocol.FinishRecovery:
 		return l.getRecoveryOrEmpty().CheckCommand(command)
 	default:

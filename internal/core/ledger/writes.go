@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"custody/internal/core/ledger/outcomes"
@@ -44,8 +45,9 @@ func (l *Ledger) prepareStore(entry *protocol.LogEntry, command *protocol.Prepar
 			opened.Codes[index] = protocol.CodeAlreadyApplied
 		case l.keys.HasUndecidedOutcome(item.Key):
 			opened.Codes[index] = protocol.CodeOutcomeUnknown
-		case item.Precondition.Condition != protocol.ConditionNone || l.recovery.IsClosed() || len(l.disputes) > 0 || l.uploads.IsChunked(&item) || len(l.collections) > 0: // Otherwise the lookup can be saved.
-			opened.Codes[index] = l.checkStoreItem(opened.Sender, &item, l.records.FindObject(item.Object))
+		case item.Precondition.Condition != protocol.ConditionNone || l.recovery.IsClosed() || len(l.disputes) > 0 || l.uploads.IsChunked(&item) || len(l.collections.GetStates()) > 0: // Otherwise the lookup can be saved.
+			current := l.records.FindObject(item.Object)
+			opened.Codes[index] = cmp.Or(l.collections.CheckItem(&item, current), l.uploads.CheckItem(opened.Sender, &item, current))
 		}
 	}
 	var written []protocol.ObjectID
@@ -101,7 +103,7 @@ func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *records.Object
 	if current != nil {
 		version = current.Label.Version
 	}
-	code, isHeld := protocol.CodeOK, l.isUnderHold(id)
+	code, isHeld := protocol.CodeOK, l.collections.IsUnderHold(id)
 	if isHeld && precondition.Condition == protocol.ConditionNone {
 		// A rebuilt group then refuses a name whose document it may yet adopt.
 		precondition = protocol.Precondition{Condition: protocol.ConditionVersion, Version: version}
@@ -124,7 +126,7 @@ func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *records.Object
 func (l *Ledger) commitStoreItem(pending *transfers.Transfer, index int, commit protocol.EpochRecord, outcome *protocol.Outcome) protocol.Code {
 	item, label := &pending.Items[index], pending.GetStoreLabel(index)
 	target := l.records.FindObject(item.Object)
-	if code := l.checkStoreItem(pending.Sender, item, target); code != protocol.CodeOK {
+	if code := cmp.Or(l.collections.CheckItem(item, target), l.uploads.CheckItem(pending.Sender, item, target)); code != protocol.CodeOK {
 		return code
 	}
 	switch {
@@ -159,7 +161,7 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 	}
 	target := l.records.FindObject(command.Object)
 	code := l.checkPrecondition(command.Object, target, command.Precondition)
-	if code == protocol.CodeOK && l.isUnderHold(command.Object) { // The tombstone of an absent object would end its kept versions.
+	if code == protocol.CodeOK && l.collections.IsUnderHold(command.Object) { // The tombstone of an absent object would end its kept versions.
 		code = protocol.CodeHeld
 	}
 	if code == protocol.CodeOK && target == nil {

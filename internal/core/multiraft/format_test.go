@@ -57,9 +57,16 @@ var (
 	monitorFixture = fixture{"testdata/v1/monitor_record", "testdata/v1/monitor_ledger", []protocol.Command{
 		&protocol.RaiseFormat{Version: protocol.FormatVersioned}, &protocol.SetMonitors{Peers: []protocol.PeerID{5, 6, 7}},
 	}}
-	parityFixture = fixture{"testdata/v1/parity_record", "testdata/v1/parity_ledger", listParityCommands()}
-	uploadFixture = fixture{"testdata/v1/upload_record", "testdata/v1/upload_ledger", listUploadCommands()}
-	raiseFixture  = fixture{"testdata/v1/raise_record", "testdata/v1/raise_ledger", []protocol.Command{
+	parityFixture         = fixture{"testdata/v1/parity_record", "testdata/v1/parity_ledger", listParityCommands()}
+	uploadFixture         = fixture{"testdata/v1/upload_record", "testdata/v1/upload_ledger", listUploadCommands()}
+	fixtureCollectionName = protocol.SealedName{}.AppendSegment([]byte("name"))
+	collectionFixture     = fixture{"testdata/v1/collection_record", "testdata/v1/collection_ledger", []protocol.Command{
+		&protocol.RaiseFormat{Version: protocol.FormatVersioned},
+		&protocol.SetCollections{States: []protocol.Collection{{ID: 7, Name: fixtureCollectionName, Revision: 1, Generation: 2, MinGeneration: 2}}},
+		&protocol.ChangeCollection{State: protocol.Collection{ID: 7, Name: fixtureCollectionName, Revision: 2, IsHeld: true, Epoch: 9}},
+		&protocol.ChangeCollection{State: protocol.Collection{ID: 7, Name: fixtureCollectionName, Revision: 4}},
+	}}
+	raiseFixture = fixture{"testdata/v1/raise_record", "testdata/v1/raise_ledger", []protocol.Command{
 		&protocol.RaiseFormat{Version: protocol.FormatVersioned}, &protocol.RaiseFormat{Version: protocol.FormatBase},
 	}}
 )
@@ -250,6 +257,12 @@ func TestRecordOfUploadsReplaysToItsSnapshot(t *testing.T) {
 	}
 }
 
+func TestRecordOfCollectionsReplaysToItsSnapshot(t *testing.T) {
+	if state := collectionFixture.replayRecord(t).GetCollections().GetStates().FindByID(7); !state.IsHeld || state.Epoch != 9 || state.MinGeneration != 2 {
+		t.Errorf("the snapshot has the collection %+v, expected a hold, an epoch of 9 ns and the minimum generation 2", state)
+	}
+}
+
 func TestRecordOfForkReplaysToItsSnapshot(t *testing.T) { forkFixture.replayRecord(t) }
 
 func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
@@ -263,7 +276,7 @@ func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 
 func TestFixtureHasEveryCommand(t *testing.T) {
 	isCovered := map[string]bool{}
-	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands, raiseFixture.commands, forkFixture.commands, disputeFixture.commands, monitorFixture.commands, parityFixture.commands, uploadFixture.commands) {
+	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands, raiseFixture.commands, forkFixture.commands, disputeFixture.commands, monitorFixture.commands, parityFixture.commands, uploadFixture.commands, collectionFixture.commands) {
 		isCovered[protocol.GetMessageName(command)] = true
 	}
 	for _, message := range protocol.CreateEmptyMessages() {

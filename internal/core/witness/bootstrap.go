@@ -75,7 +75,7 @@ func (s *Service) BootstrapGeneration(claim protocol.GenerationClaim, request *p
 		}
 		// A witness that returns later may have reached the archive's target, and its ledger merges only into a group of that version.
 		rebuilt.RaiseFormat(max(request.Format, min(s.table.Orders.GetTargetFormat(), s.table.Peers.GetSupportedFormat(s.reactor.Self))))
-		rebuilt.MergeCollections(slices.Concat(request.Collections, s.table.Orders.GetCollections())...)
+		rebuilt.GetCollections().SetCollections(slices.Concat(request.Collections, s.table.Orders.GetCollections())...)
 		rebuilt.GetRecovery().AwaitWitnesses(request.AwaitedWitnesses)
 		return rebuilt
 	}, func(route protocol.GroupConfig) { reply(&route) })

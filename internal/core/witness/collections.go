@@ -20,7 +20,7 @@ func (u *collectionUpdater) updateCollections() {
 	if u.isProposing || revision == u.mergedRevision {
 		return
 	}
-	merged := u.leader.GetLedger().GetCollections()
+	merged := u.leader.GetLedger().GetCollections().GetStates()
 	lacking := slices.DeleteFunc(slices.Clone(u.table.Orders.GetCollections()), func(state protocol.Collection) bool { return !merged.MergeStates(state) })
 	if len(lacking) == 0 {
 		u.mergedRevision = revision
@@ -33,7 +33,7 @@ func (u *collectionUpdater) updateCollections() {
 // listScope restricts a listing to the caller's scope. It refuses a prefix under the archive's key that a collection has, because that would seem empty.
 func (r *reader) listScope(caller protocol.Caller, query protocol.ListRecords, reply replyFunc) {
 	scope := caller.GetScope()
-	if scope == protocol.ArchiveScope && r.leader.GetLedger().GetCollections().ReservesName(query.Prefix) {
+	if scope == protocol.ArchiveScope && r.leader.GetLedger().GetCollections().GetStates().ReservesName(query.Prefix) {
 		reply(protocol.NewError(protocol.CodeDenied, "the bucket is a collection, and credential %s has no access to it", caller.ID))
 		return
 	}

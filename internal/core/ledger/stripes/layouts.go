@@ -1,6 +1,7 @@
 package stripes
 
 import (
+	"iter"
 	"slices"
 
 	"custody/internal/core/ledger/records"
@@ -72,7 +73,7 @@ func (t *Table) GrantColumns(holder protocol.PeerID, query *protocol.ConfirmColu
 		switch s := t.FindStripe(ref.Stripe); {
 		case s == nil:
 			reply.Grants[index].Code = protocol.CodeNotFound
-		case isEncoder && t.derivations[s.ID] != query.Transfer, !t.hasMemberInScope(s, query.Requester.GetScope()):
+		case isEncoder && t.derivations[s.ID] != query.Transfer, !hasMemberInScope(t.IterateShards(s), query.Requester.GetScope()):
 			reply.Grants[index].Code = protocol.CodeDenied
 		default:
 			reply.Grants[index] = t.grantColumn(holder, s, ref.Object)
@@ -81,11 +82,11 @@ func (t *Table) GrantColumns(holder protocol.PeerID, query *protocol.ConfirmColu
 	return reply, nil
 }
 
-func (t *Table) hasMemberInScope(s *Stripe, scope protocol.Scope) bool {
+func hasMemberInScope(shards iter.Seq[*records.Object], scope protocol.Scope) bool {
 	if scope == "" {
 		return true
 	}
-	for shard := range t.IterateShards(s) {
+	for shard := range shards {
 		if id := shard.Label.Object; !id.IsParity() && scope.HasObject(id) {
 			return true
 		}

@@ -1,0 +1,87 @@
+// Package collections has the part of a ledger that enforces the states of the collections: reserved names, holds and key generations.
+package collections
+
+import (
+	"bytes"
+
+	"custody/internal/core/ledger/records"
+	"custody/internal/protocol"
+)
+
+// Table never returns to an earlier state of a collection.
+type Table struct {
+	records *records.Table
+	states  protocol.CollectionSet
+}
+
+// NewTable returns a table without collections.
+func NewTable(stored *records.Table) *Table { return &Table{records: stored} }
+
+// GetStates returns the states that the group enforces.
+func (t *Table) GetStates() protocol.CollectionSet { return t.states }
+
+// SetCollections applies protocol.SetCollections. Outside a command, it is only for a snapshot, or a ledger from which a generation will start.
+func (t *Table) SetCollections(states ...protocol.Collection) *protocol.CollectionStates {
+	t.states.MergeStates(states...)
+	reply := &protocol.CollectionStates{}
+	for _, state := range states {
+		reply.States = append(reply.States, t.states.FindRival(state))
+	}
+	return reply
+}
+
+// ChangeCollection applies protocol.ChangeCollection.
+func (t *Table) ChangeCollection(state protocol.Collection) *protocol.CollectionStates {
+	if known := t.states.FindRival(state); state.Revision != known.Revision+1 {
+		return &protocol.CollectionStates{States: []protocol.Collection{known}}
+	}
+	return t.SetCollections(state)
+}
+
+// IsUnderHold reports whether a hold forbids the end of any version of an object.
+func (t *Table) IsUnderHold(id protocol.ObjectID) bool {
+	return t.states.FindByID(id.GetCollection()).IsHeld
+}
+
+// CheckDiscard refuses to discard a kept version, which may be the latest of its document, under a hold.
+func (t *Table) CheckDiscard(command *protocol.DiscardVersions) *protocol.Error {
+	for _, ref := range command.Versions {
+		if t.IsUnderHold(ref.Object) {
+			return protocol.NewError(protocol.CodeDenied, "object %s is in a collection that is under a hold, so its kept versions stay", ref.Object)
+		}
+	}
+	return nil
+}
+
+// CheckItem applies the rules other than the hold. current is the record of the item's object, or nil.
+// A commit checks again, so each rule also binds the stores that were pending.
+func (t *Table) CheckItem(item *protocol.StoreItem, current *records.Object) protocol.Code {
+	collection := item.Object.GetCollection()
+	switch {
+	case collection == protocol.NoCollection:
+		if t.states.ReservesName(item.Name) {
+			return protocol.CodeNameReserved
+		}
+	case t.getLowestGeneration(item) < t.states.FindByID(collection).MinGeneration:
+		return protocol.CodeKeyOutdated
+	case current != nil && item.Object.GetKind() == protocol.KindDocument:
+		if name, _ := t.records.GetDetails(current); len(name) > 0 && !bytes.Equal(name, item.Name) {
+			return protocol.CodeNameCollision
+		}
+	}
+	return protocol.CodeOK
+}
+
+// getLowestGeneration includes the chunks of a manifest, because a rotation judges a document by its own attributes.
+// A chunk that a recovery has adopted without attributes has generation 0.
+func (t *Table) getLowestGeneration(item *protocol.StoreItem) protocol.KeyGeneration {
+	lowest := protocol.GetKeyGeneration(item.Attributes)
+	link, _ := protocol.CutManifestLink(item.Attributes)
+	for _, index := range item.Chunks {
+		if chunk := t.records.FindObject(link.Upload.GetChunkID(index)); chunk != nil {
+			_, attributes := t.records.GetDetails(chunk)
+			lowest = min(lowest, protocol.GetKeyGeneration(attributes))
+		}
+	}
+	return lowest
+}
