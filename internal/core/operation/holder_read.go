@@ -250,7 +250,11 @@ func (r *holderRead) handleReply(header *protocol.ReadHeader, err error) {
 	case err == nil:
 		slots.recordReply(destination, r.client.reactor.GetNow()-r.enteredAt)
 		slots.releaseSlot(destination, nil)
-		r.handleHeader(header)
+		r.client.router.AwaitFirstComparison(func() {
+			if r.done != nil {
+				r.handleHeader(header)
+			}
+		})
 	case errors.Is(err, errHolderChanged):
 		slots.releaseSlot(destination, nil)
 		r.followRedirect(r.location.Holder)

@@ -53,6 +53,11 @@ func (v *viewer) awaitFirstComparison(isHint func() bool, judge func()) {
 	v.runningWaiters = append(v.runningWaiters, func(error) { held.runJudge() })
 }
 
+// AwaitFirstComparison runs judge at once, unless that comparison is running. A holder that a hint has named can answer before its end.
+func (r *Router) AwaitFirstComparison(judge func()) {
+	r.viewer.awaitFirstComparison(func() bool { return false }, judge)
+}
+
 // releaseHints follows each view.
 func (p *viewPoll) releaseHints() {
 	for _, held := range p.heldResponses {
