@@ -33,6 +33,7 @@ type holderState struct {
 	isPinging         bool
 	isUnreachable     bool // It has failed a ping, or was marked by an earlier leader, and has been silent since.
 	isReported        bool // Somebody has failed to read from it since the last ping.
+	unreachableSince  reactor.Instant
 
 	// A holder is failing while it has an overdue object or reporters.
 	isFailing    bool
@@ -53,6 +54,7 @@ type absenceDetector struct {
 	hasReviewed  bool
 	markedAt     reactor.Instant // The durations in the ledger include the time until then.
 	isProposing  bool
+	failures     holderFailures
 }
 
 func newAbsenceDetector(shared leaderContext) *absenceDetector {
@@ -81,7 +83,8 @@ func (a *absenceDetector) recordCommit(id protocol.TransferID) {
 func (a *absenceDetector) reportHolders(caller protocol.Caller, holders []protocol.PeerID) {
 	for _, holder := range holders {
 		state := a.holders[holder]
-		if state == nil || state.isUnreachable {
+		// The reports of a split would have every holder beyond it pinged after the heal. A lasting failure is reported again.
+		if state == nil || state.isUnreachable || a.isPaused() {
 			continue
 		}
 		if !state.isPinging {
@@ -107,7 +110,18 @@ func (a *absenceDetector) getSilenceLimit() time.Duration {
 
 // mayPing bounds the pings of one holder, whatever asks for them.
 func (a *absenceDetector) mayPing(state *holderState) bool {
-	return !state.isPinging && a.reactor.GetNow()-state.getLastContact() >= a.getReviewInterval()
+	return !state.isPinging && !a.isPaused() && a.reactor.GetNow()-state.getLastContact() >= a.getReviewInterval()
+}
+
+func (a *absenceDetector) isPaused() bool { return a.failures.isPaused(a.reactor.GetNow()) }
+
+// getPingInterval returns the silence after which a holder is pinged without any other cause. For a marked holder it doubles with each
+// ping: one that restarts asks the group about its copies, but one that was only cut off does not, and its stripes are filled meanwhile.
+func (a *absenceDetector) getPingInterval(state *holderState) time.Duration {
+	if state.unreachableSince == 0 || !state.isUnreachable {
+		return a.getSilenceLimit()
+	}
+	return min(max(state.pingedAt-state.unreachableSince, a.getPacedEpoch()/holderPauseDivisor), a.getSilenceLimit())
 }
 
 func (a *absenceDetector) handleTick() {
@@ -211,7 +225,6 @@ func (a *absenceDetector) createState(holder protocol.PeerID) *holderState {
 	return state
 }
 
-// pingIfSuspect pings a marked holder only as rarely as a silent one, because a holder that returns asks the group about its copies.
 func (a *absenceDetector) pingIfSuspect(holder protocol.PeerID, state *holderState, isOverdue bool) {
 	isAbsent, sinceContact := a.table.Peers.IsAbsent(holder), a.reactor.GetNow()-state.getLastContact()
 	// A late holder that answers is busy, and so is asked again only after half an epoch.
@@ -220,7 +233,7 @@ func (a *absenceDetector) pingIfSuspect(holder protocol.PeerID, state *holderSta
 	case a.table.Peers.IsRetired(holder):
 		state.isUnreachable = true
 	case !a.mayPing(state), state.isUnreachable && isAbsent:
-	case sinceContact >= a.getSilenceLimit(), isSuspect && !state.isUnreachable:
+	case sinceContact >= a.getPingInterval(state), isSuspect && !state.isUnreachable:
 		state.isPinging, state.isReported = true, false
 		priority := reactor.PriorityHigh
 		if state.isUnreachable {
@@ -237,20 +250,26 @@ func (a *absenceDetector) pingHolder(holder protocol.PeerID, state *holderState,
 		switch {
 		case isAlive:
 			a.recordRequest(holder)
-		case isUnreachable && state.heardAt < startedAt:
+		case isUnreachable && state.heardAt < startedAt && (state.isUnreachable || !a.isPaused()):
+			if !state.isUnreachable {
+				state.unreachableSince = state.pingedAt
+			}
 			state.isUnreachable, state.isFailing, a.nextReviewAt = true, false, 0
 		default:
 			state.isReported = true // The result is open, so the ping is repeated.
 		}
 		done()
 	}
-	if !a.leader.IsCurrent() {
+	if !a.leader.IsCurrent() || a.isPaused() {
 		finish(false, false)
 		return
 	}
 	reactor.Call(a.reactor, holder, &protocol.Ping{}, a.reactor.ScalePeerTimeout(holder, holderPingTimeout), func(_ protocol.Message, err error) {
 		hasAnswered := protocol.GetCode(err) != protocol.CodeUnreachable
-		if hasAnswered || state.isUnreachable || a.table.Peers.IsAbsent(holder) {
+		if !hasAnswered && !state.isUnreachable {
+			a.failures.recordFailure(a.reactor.GetNow(), a.getPacedEpoch(), len(a.holders))
+		}
+		if hasAnswered || state.isUnreachable || a.table.Peers.IsAbsent(holder) || a.isPaused() {
 			finish(hasAnswered, !hasAnswered)
 		} else {
 			a.askFollower(holder, finish)
