@@ -70,11 +70,13 @@ func TestPacingPeriodFollowsTheLatencyUpToTheLimitOfItsCause(t *testing.T) {
 		causeRotation: {0, maxRotationPeriod}, causeEvacuation: {minEvacuationPeriod, maxEvacuationPeriod},
 		causeAlert: {minEvacuationPeriod, maxAlertPeriod}, causeDanger: {0, 0},
 	} {
-		expectEqual(t, "the periods", [2]time.Duration{pacer.getPeriod(cause, toleratedLatency), pacer.getPeriod(cause, time.Second)}, expected)
+		expectEqual(t, "the periods", [2]time.Duration{pacer.getPeriod(time.Hour, cause, toleratedLatency), pacer.getPeriod(time.Hour, cause, time.Second)}, expected)
 	}
-	pacer.trackLatency(causeAlert, time.Second)
-	pacer.trackLatency(causeAlert, time.Millisecond)
-	expectEqual(t, "the period on a path that was slow before", pacer.getPeriod(causeAlert, time.Second), minEvacuationPeriod)
+	pacer.trackLatency(time.Minute, causeAlert, time.Second)
+	pacer.trackLatency(time.Minute+time.Second, causeAlert, time.Millisecond)
+	expectEqual(t, "the first period of an alert", pacer.getPeriod(time.Minute, causeAlert, 0), maxAlertPeriod)
+	expectEqual(t, "its period after two halvings", pacer.getPeriod(time.Minute+2*alertHalvingPeriod, causeAlert, 0), maxAlertPeriod/4)
+	expectEqual(t, "the period on a path that was slow before", pacer.getPeriod(time.Hour, causeAlert, time.Second), minEvacuationPeriod)
 	pacer.recordStart(time.Hour, time.Minute, 2*minPacedLoad, 4*minPacedLoad)
 	expectEqual(t, "the start after half of the load", pacer.getNextStart(time.Minute), time.Hour+30*time.Second)
 }

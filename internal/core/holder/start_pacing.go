@@ -23,6 +23,9 @@ const (
 	maxAlertPeriod = 25 * time.Second
 	// minEvacuationPeriod lets the delay of a storm show before all its handoffs have started.
 	minEvacuationPeriod = 3 * time.Second
+	// All peers of an alert start together, and the first slow reply arrives only seconds after they have saturated their machines.
+	// The shortest period of an alert therefore begins at maxAlertPeriod, and halves in each alertHalvingPeriod.
+	alertHalvingPeriod = time.Second
 
 	// minPacedLoad is the design load in objects. A smaller one costs less CPU, and takes a part of the period.
 	minPacedLoad = 3333
@@ -46,21 +49,22 @@ var urgencies = [...]bandwidth.Urgency{
 // startPacer spreads the starts of handoffs while replies are slow.
 type startPacer struct {
 	// The last handoff started at lastStartAt, with lastLoadShare of pacedLoad, the peak object count since pacing began.
-	lastStartAt   reactor.Instant
-	lastLoadShare float64
-	pacedLoad     int
-	usualLatency  time.Duration // Of replies, when the evacuation began.
-	wasEvacuating bool
+	lastStartAt     reactor.Instant
+	lastLoadShare   float64
+	pacedLoad       int
+	usualLatency    time.Duration // Of replies, when the evacuation began.
+	wasEvacuating   bool
+	evacuatingSince reactor.Instant
 }
 
-func (p *startPacer) trackLatency(cause urgencyCause, latency time.Duration) {
+func (p *startPacer) trackLatency(now reactor.Instant, cause urgencyCause, latency time.Duration) {
 	if cause == causeRotation || !p.wasEvacuating {
-		p.usualLatency, p.wasEvacuating = latency, cause != causeRotation
+		p.usualLatency, p.wasEvacuating, p.evacuatingSince = latency, cause != causeRotation, now
 	}
 }
 
 // getPeriod returns the time over which the holder spreads a fair load, or 0 if it need not.
-func (p *startPacer) getPeriod(cause urgencyCause, latency time.Duration) time.Duration {
+func (p *startPacer) getPeriod(now reactor.Instant, cause urgencyCause, latency time.Duration) time.Duration {
 	// A path that was slow before an evacuation is no sign that the evacuation saturates anything. An idle holder has
 	// few samples, so the error of usualLatency grows with it.
 	period := max(evacuationGain*(latency-max(toleratedLatency, p.usualLatency*3/2)), minEvacuationPeriod)
@@ -68,7 +72,7 @@ func (p *startPacer) getPeriod(cause urgencyCause, latency time.Duration) time.D
 	case causeDanger:
 		return 0
 	case causeAlert:
-		return min(period, maxAlertPeriod)
+		return min(max(period, maxAlertPeriod>>((now-p.evacuatingSince)/alertHalvingPeriod)), maxAlertPeriod)
 	case causeEvacuation:
 		return min(period, maxEvacuationPeriod)
 	default:
