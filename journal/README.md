@@ -69,6 +69,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Pacing the starts of handoffs](start-pacing.md)
 - [What a split costs before it heals](cheap-splits.md)
 - [The overload loop](overload-loop.md)
+- [Storms and heals on saturated processors](storm-and-heal.md)
 
 ## Reads and clients
 

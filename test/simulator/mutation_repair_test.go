@@ -67,7 +67,7 @@ var repairMutations = []mutation{
 	},
 	{
 		name: "silent holder is not pinged", file: "core/witness/parity_holders.go", tests: "SilentHolderOfParity",
-		original: "sinceContact >= a.getSilenceLimit(),", replacement: "",
+		original: "sinceContact >= a.getPingInterval(state),", replacement: "",
 	},
 	{
 		name: "leader trusts its own failed ping", file: "core/witness/parity_holders.go", tests: "CutOffFromTheHoldersMarksNone",

@@ -47,6 +47,7 @@ type overlay struct {
 
 	roundTimer         *reactor.Timer
 	roundCount         int
+	lastRoundAt        reactor.Instant
 	refillTimer        *reactor.Timer
 	refillFailureCount int
 }
@@ -66,9 +67,12 @@ func newOverlay(r *reactor.Reactor, t *Table, runExchange func(protocol.PeerID, 
 
 func (o *overlay) runRound() {
 	o.roundCount++
-	o.roundTimer.Reset(o.reactor.AddJitter(roundBackoff.GetDelay(o.roundCount)))
+	o.roundTimer.Reset(o.reactor.AddJitter(o.reactor.ScaleTimeout(roundBackoff.GetDelay(o.roundCount))))
+	// A probe costs a handshake, so expedited rounds make no more of them.
+	probability := minProbeProbability * min(float64(o.reactor.GetNow()-o.lastRoundAt)/float64(roundBackoff.Max), 1)
+	o.lastRoundAt = o.reactor.GetNow()
 	o.synchronizeNextNeighbor()
-	if o.reactor.Random.Float64() < max(minProbeProbability, minProbesPerRound/float64(o.table.Peers.GetEligibleCount())) {
+	if o.reactor.Random.Float64() < max(probability, minProbesPerRound/float64(o.table.Peers.GetEligibleCount())) {
 		if peer, found := o.chooseCandidate(true); found {
 			o.synchronizePeer(peer)
 		}
@@ -114,7 +118,9 @@ func (o *overlay) synchronizeNextNeighbor() {
 }
 
 // expediteExchange shortens the interval of rounds for as long as changes exceed the budget of pushes.
-func (o *overlay) expediteExchange() { o.roundTimer.RunWithin(backlogInterval) }
+func (o *overlay) expediteExchange() {
+	o.roundTimer.RunWithin(o.reactor.ScaleInterval(backlogInterval))
+}
 
 // synchronizePeer runs an exchange. A peer that completes it is a neighbor, and one that fails is not.
 func (o *overlay) synchronizePeer(peer protocol.PeerID) {
@@ -138,7 +144,7 @@ func (o *overlay) synchronizePeer(peer protocol.PeerID) {
 
 func (o *overlay) scheduleRefill() {
 	if len(o.neighbors) < neighborCount && !o.refillTimer.IsRunning() {
-		o.refillTimer.Reset(o.reactor.AddJitter(refillBackoff.GetDelay(o.refillFailureCount)))
+		o.refillTimer.Reset(o.reactor.AddJitter(o.reactor.ScaleInterval(refillBackoff.GetDelay(o.refillFailureCount))))
 		o.refillFailureCount++
 	}
 }

@@ -30,6 +30,9 @@ const (
 var (
 	recordBudget = tokenbucket.Bucket{Capacity: 512, RefillInterval: 250 * time.Millisecond}
 	routeBudget  = tokenbucket.Bucket{Capacity: 16, RefillInterval: 4 * time.Second}
+	// A flush costs a message for each link, however few entries it has, so a wave of changes travels in fewer and larger ones.
+	// Each takes one token for every multiple of the slowdown.
+	flushBudget = tokenbucket.Bucket{Capacity: 16, RefillInterval: 2500 * time.Millisecond}
 )
 
 // pushClass tells how a change is spread. Exchanges deliver whatever is not pushed.
@@ -49,7 +52,7 @@ type pusher struct {
 	overlay *overlay
 	timer   *reactor.Timer
 
-	recordBudget, routeBudget tokenbucket.Bucket
+	recordBudget, routeBudget, flushBudget tokenbucket.Bucket
 
 	queue    []entryKey
 	isQueued map[entryKey]bool
@@ -65,7 +68,7 @@ type knownEntry struct {
 }
 
 func newPusher(r *reactor.Reactor, t *Table, links *overlay) *pusher {
-	p := &pusher{reactor: r, table: t, overlay: links, recordBudget: recordBudget, routeBudget: routeBudget}
+	p := &pusher{reactor: r, table: t, overlay: links, recordBudget: recordBudget, routeBudget: routeBudget, flushBudget: flushBudget}
 	p.timer = r.NewTimer(p.flushQueue)
 	p.recentTimer = r.NewTimer(func() { p.recent = nil })
 	p.resetQueue()
@@ -102,10 +105,13 @@ func (p *pusher) enqueueChange(key entryKey, class pushClass) {
 		p.overlay.expediteExchange()
 		return
 	}
-	if class == pushAlways || class == pushUrgent && budget.CountUsedTokens(now) <= maxUrgentTokenCount {
+	switch minDelay := p.flushBudget.GetDelay(now); {
+	case class == pushAlways:
 		p.timer.RunWithin(urgentDelay)
-	} else if !p.timer.IsRunning() {
-		p.timer.Reset(p.reactor.AddJitter(batchDelay))
+	case class == pushUrgent && budget.CountUsedTokens(now) <= maxUrgentTokenCount:
+		p.timer.RunWithin(max(urgentDelay, minDelay))
+	case !p.timer.IsRunning():
+		p.timer.Reset(max(p.reactor.AddJitter(p.reactor.ScaleInterval(batchDelay)), minDelay))
 	}
 }
 
@@ -124,6 +130,9 @@ func (p *pusher) mergeFrom(source protocol.PeerID, entries *protocol.DirectoryEn
 
 func (p *pusher) flushQueue() {
 	defer p.resetQueue()
+	if now := p.reactor.GetNow(); p.flushBudget.GetDelay(now) == 0 { // The flushes of orders leave no growing debt.
+		p.flushBudget.ChargeTokens(now, int(p.reactor.ScaleInterval(time.Second)/time.Second))
+	}
 	digests := make([]digest, len(p.queue))
 	for index, key := range p.queue {
 		digests[index] = p.table.getEntryDigest(key)

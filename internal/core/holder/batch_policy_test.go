@@ -74,8 +74,8 @@ func TestPacingPeriodFollowsTheLatencyUpToTheLimitOfItsCause(t *testing.T) {
 	}
 	pacer.trackLatency(time.Minute, causeAlert, time.Second)
 	pacer.trackLatency(time.Minute+time.Second, causeAlert, time.Millisecond)
-	expectEqual(t, "the first period of an alert", pacer.getPeriod(time.Minute, causeAlert, 0), maxAlertPeriod)
-	expectEqual(t, "its period after two halvings", pacer.getPeriod(time.Minute+2*alertHalvingPeriod, causeAlert, 0), maxAlertPeriod/4)
+	expectEqual(t, "the first period of an alert", pacer.getPeriod(time.Minute, causeAlert, 0), firstAlertPeriod)
+	expectEqual(t, "its period after two halvings", pacer.getPeriod(time.Minute+2*alertHalvingPeriod, causeAlert, 0), firstAlertPeriod/4)
 	expectEqual(t, "the period on a path that was slow before", pacer.getPeriod(time.Hour, causeAlert, time.Second), minEvacuationPeriod)
 	pacer.recordStart(time.Hour, time.Minute, 2*minPacedLoad, 4*minPacedLoad)
 	expectEqual(t, "the start after half of the load", pacer.getNextStart(time.Minute), time.Hour+30*time.Second)

@@ -21,6 +21,8 @@ const (
 	// shares of the outage and of the epoch, so that reads and elections recover first.
 	resumeOutageShare = 0.2
 	resumeEpochShare  = 0.02
+	// That period is up to maxResumeFactor times as long, if half of the grace period then remains for each document.
+	maxResumeFactor = 3
 )
 
 // groupMonitor tracks which groups answer, and paces the requests that need a handshake.
@@ -88,7 +90,13 @@ func (m *groupMonitor) recordResult(g *group, err error) {
 	contact.answeredAt = now
 	if wasBlocked {
 		maxDelay := min(float64(now-contact.blockedAt)*resumeOutageShare, float64(m.getEpoch())*resumeEpochShare)
-		contact.resumeAt = now + time.Duration(m.reactor.Random.Float64()*maxDelay)
+		slack := maxResumeFactor * maxDelay
+		for _, b := range g.batches {
+			if !b.isParity() {
+				slack = min(slack, float64(b.hold.acquiredAt+m.getEpoch()+protocol.GracePeriod/2-now))
+			}
+		}
+		contact.resumeAt = now + time.Duration(m.reactor.Random.Float64()*max(maxDelay, slack))
 		m.onResume(g)
 	}
 }

@@ -20,11 +20,13 @@ const (
 	maxRotationPeriod   = protocol.GracePeriod * 3 / 4
 	maxEvacuationPeriod = 10 * time.Second
 	// maxAlertPeriod is longer, because an alert may evacuate more peers at once than their machines can serve.
-	maxAlertPeriod = 25 * time.Second
+	// They then finish no later than with a shorter limit, and reads still get answers.
+	maxAlertPeriod = 60 * time.Second
 	// minEvacuationPeriod lets the delay of a storm show before all its handoffs have started.
 	minEvacuationPeriod = 3 * time.Second
 	// All peers of an alert start together, and the first slow reply arrives only seconds after they have saturated their machines.
-	// The shortest period of an alert therefore begins at maxAlertPeriod, and halves in each alertHalvingPeriod.
+	// The shortest period of an alert therefore begins at firstAlertPeriod, and halves in each alertHalvingPeriod.
+	firstAlertPeriod   = 24 * time.Second
 	alertHalvingPeriod = time.Second
 
 	// minPacedLoad is the design load in objects. A smaller one costs less CPU, and takes a part of the period.
@@ -72,7 +74,7 @@ func (p *startPacer) getPeriod(now reactor.Instant, cause urgencyCause, latency 
 	case causeDanger:
 		return 0
 	case causeAlert:
-		return min(max(period, maxAlertPeriod>>((now-p.evacuatingSince)/alertHalvingPeriod)), maxAlertPeriod)
+		return min(max(period, firstAlertPeriod>>((now-p.evacuatingSince)/alertHalvingPeriod)), maxAlertPeriod)
 	case causeEvacuation:
 		return min(period, maxEvacuationPeriod)
 	default:

@@ -81,7 +81,7 @@ func (s *snapshotSender) sendChunk() {
 	chunk.IsLast = s.isSent()
 	s.inFlightCount++
 	sentAt, endOffset := l.reactor.GetNow(), s.sentSize
-	reactor.Call(l.reactor, s.target.Peer, chunk, snapshotChunkTimeout, func(_ *protocol.Done, err error) {
+	reactor.Call(l.reactor, s.target.Peer, chunk, l.reactor.ScalePeerTimeout(s.target.Peer, snapshotChunkTimeout), func(_ *protocol.Done, err error) {
 		s.handleReply(endOffset, l.reactor.GetNow()-sentAt, err)
 	})
 }

@@ -50,7 +50,7 @@ func (l *readLimiter) acquireSlot(destination readDestination, timeout time.Dura
 		queue = &readQueue{}
 		l.queues[destination] = queue
 	}
-	if queue.activeCount < l.getLimit() && queue.waiters.Len() == 0 {
+	if queue.activeCount < l.getLimit(destination) && queue.waiters.Len() == 0 {
 		queue.activeCount++
 		done(nil)
 		return
@@ -70,7 +70,7 @@ func (l *readLimiter) releaseSlot(destination readDestination, stallErr error) {
 	if stallErr != nil {
 		stallErr = fmt.Errorf("an earlier read failed: %w", stallErr)
 	}
-	for queue.waiters.Len() > 0 && (stallErr != nil || queue.activeCount < l.getLimit()) {
+	for queue.waiters.Len() > 0 && (stallErr != nil || queue.activeCount < l.getLimit(destination)) {
 		waiter := queue.waiters.Remove(queue.waiters.Front()).(*slotWaiter)
 		waiter.timer.Stop()
 		if stallErr == nil {
@@ -101,7 +101,11 @@ func (l *readLimiter) isBlocked(destination readDestination) bool {
 	return queue != nil && queue.isBlocked
 }
 
-func (l *readLimiter) getLimit() int {
+func (l *readLimiter) getLimit(destination readDestination) int {
+	// In an overload most holders seem to fail, and each decoding read would add 16 handshakes.
+	if destination == unlistedCopies && l.reactor.IsCongested() {
+		return 1
+	}
 	return maxPendingReadCount * int(min(max(l.fastestReply/limitScaleUnit, 1), maxLimitScale))
 }
 

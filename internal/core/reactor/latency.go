@@ -13,6 +13,8 @@ const (
 	maxSlowdown    = 16
 	// maxScaledTimeout leaves time for a second attempt within the grace period when a slowdown ends during a call.
 	maxScaledTimeout = protocol.GracePeriod / 2
+	// maxIntervalSlowdown keeps background work going on a path that is always slow.
+	maxIntervalSlowdown = 8
 	// lateReplyPeriod is how long after its timeout a call's reply still counts as a latency sample.
 	lateReplyPeriod = 30 * time.Second
 	// A Reactor remembers the latencies of the last maxLatencyCount peers that replied, each for latencyLifetime.
@@ -80,6 +82,17 @@ func (r *Reactor) recordLatency(source latencySource, sample time.Duration) {
 // GetLatency returns the typical reply time. Congestion of the local link or of the archive raises it; one slow peer among several does not.
 func (r *Reactor) GetLatency() time.Duration { return r.typicalLatency }
 
+// GetTailLatency returns the average reply time of the slowest peer that has replied within recentPeriod.
+// It shows an overload from the first slow reply on, which GetLatency omits.
+func (r *Reactor) GetTailLatency() (slowest time.Duration) {
+	for _, known := range r.peerLatencies {
+		if known.expiresAt-latencyLifetime+recentPeriod >= r.GetNow() {
+			slowest = max(slowest, known.average)
+		}
+	}
+	return slowest
+}
+
 // IsCongested reports whether replies are slower than the base timeouts assume. Optional work waits meanwhile.
 func (r *Reactor) IsCongested() bool { return r.typicalLatency > nominalLatency }
 
@@ -107,6 +120,12 @@ func (r *Reactor) ScalePeerTimeout(peer protocol.PeerID, base time.Duration) tim
 		}
 	}
 	return scaleTimeout(base, latency)
+}
+
+// ScaleInterval multiplies the pause between two steps of background work by the typical slowdown, up to maxIntervalSlowdown.
+// An overloaded archive thus spends less on gossip and on its own upkeep, and more on reads and handoffs.
+func (r *Reactor) ScaleInterval(base time.Duration) time.Duration {
+	return time.Duration(float64(base) * min(computeSlowdown(r.typicalLatency), maxIntervalSlowdown))
 }
 
 // ScaleConcurrency divides a base limit by the typical slowdown, down to 1.

@@ -7,6 +7,10 @@ import (
 	"custody/internal/protocol"
 )
 
+// repeatedTablePeerCount peers of the table join the contacts in a comparison that follows a successful one.
+// In a split every client compares all the time, and asks each candidate.
+const repeatedTablePeerCount = 32
+
 // keepContacts replaces the learned contacts by the first distinct ones that are not retired.
 func (v *viewer) keepContacts(contacts []protocol.PeerRecord) {
 	v.LearnedContacts = nil
@@ -111,7 +115,11 @@ func (v *viewer) listCandidates() []Contact {
 	if now := v.reactor.GetNow(); now >= v.tableOffsetExpiresAt || v.comparedAt.Monotonic != v.finishedAt {
 		v.tableOffset, v.tableOffsetExpiresAt = random.IntN(math.MaxInt32), now+tableOffsetLifetime
 	}
-	for offset := range min(peerCount, protocol.MaxViewPeerCount) {
+	tablePeerCount := protocol.MaxViewPeerCount
+	if v.hasView && v.comparedAt.Monotonic == v.finishedAt && !v.hasMissedComparisons() {
+		tablePeerCount = repeatedTablePeerCount
+	}
+	for offset := range min(peerCount, tablePeerCount) {
 		addRecord(v.table.Peers.GetPeerAt((v.tableOffset%peerCount + offset) % peerCount))
 	}
 	candidates := slices.Concat(preferred, suspect, outdated)

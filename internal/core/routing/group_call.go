@@ -70,7 +70,7 @@ func (c *groupCall) sendNext() {
 	}
 	if isAnsweredLocally(&c.request) {
 		c.askPeer(target, false)
-		c.timer.Reset(min(c.router.getReadHedgeDelay(target, c.chooseTarget()), remaining))
+		c.timer.Reset(min(c.router.getReadHedgeDelay(c.request.Group, target, c.chooseTarget()), remaining))
 		c.measureAnotherWitness()
 		return
 	}

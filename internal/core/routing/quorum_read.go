@@ -61,9 +61,18 @@ func (r *Router) ConfirmLocation(object protocol.ObjectID, timeout time.Duration
 		r.enqueueRead(queue, read)
 		return
 	}
+	minDelay := r.reactor.ScaleTimeout(maxReadHedgeDelay)
+	if !r.hasConnectedVoter(group) {
+		minDelay += minDialDelay
+	}
 	read.askLeader()
-	r.reactor.RunAfter(min(r.reactor.ScaleTimeout(maxReadHedgeDelay), timeout/2), func() {
-		if read.done != nil && !r.groups[group].lacksLeader {
+	var hedgeTimer *reactor.Timer
+	hedgeTimer = r.reactor.RunAfter(min(minDelay, timeout/2), func() {
+		switch remaining := read.deadline - timeout + min(r.getDialDelay(group), timeout/2) - r.reactor.GetNow(); {
+		case read.done == nil || r.groups[group].lacksLeader:
+		case remaining > 0:
+			hedgeTimer.Reset(remaining)
+		default:
 			r.enqueueRead(queue, read)
 		}
 	})
@@ -77,9 +86,14 @@ func (r *Router) ConfirmLocation(object protocol.ObjectID, timeout time.Duration
 }
 
 // isLeaderQuicker reports whether a quorum read would wait for a handshake, whereas a request for the leader would not.
+// A peer without any connection also prefers the leader: that takes one more round trip, but one handshake instead of a majority's.
 func (r *Router) isLeaderQuicker(group protocol.GroupID) bool {
+	return (r.viewer == nil || r.hasConnectedVoter(group)) && !r.isMajorityConnected(group)
+}
+
+func (r *Router) hasConnectedVoter(group protocol.GroupID) bool {
 	isConnected := func(member protocol.Member) bool { return !member.IsLearner && r.hasWorkingConnection(member.Peer) }
-	return slices.ContainsFunc(r.table.Routes.GetGroupConfig(group).Members, isConnected) && !r.isMajorityConnected(group)
+	return slices.ContainsFunc(r.table.Routes.GetGroupConfig(group).Members, isConnected)
 }
 
 func (r *Router) enqueueRead(queue *quorumReadQueue, read *quorumRead) {
@@ -156,24 +170,33 @@ func (d *readRound) askMajority() {
 	}
 	for rank, peer := range voters {
 		if rank == len(voters)/2 {
-			hedgeDelay = r.getReadHedgeDelay(peer, voters[min(rank+1, len(voters)-1)])
+			hedgeDelay = r.getReadHedgeDelay(d.group, peer, voters[min(rank+1, len(voters)-1)])
 		}
 		if rank <= lastRank || r.needsMeasurement(peer, voters[len(voters)/2]) {
 			d.askVoter(peer)
 		}
 	}
 	d.hedgeTimer = r.reactor.RunAfter(hedgeDelay, func() {
-		d.askRemainingVoters()
+		remaining := d.startedAt + r.getDialDelay(d.group) - r.reactor.GetNow()
+		if remaining > 0 {
+			d.hedgeTimer.Reset(remaining)
+		}
+		d.askRemainingVoters(remaining <= 0)
 		d.releaseSlot()
 	})
 }
 
 // askRemainingVoters leaves the dials in a group without a leader to the request for the leader, which limits them.
-func (d *readRound) askRemainingVoters() {
-	mayDial := !d.router.groups[d.group].lacksLeader
-	for _, peer := range d.router.rankVoters(d.group) {
-		if !slices.Contains(d.asked, peer) && (mayDial || d.router.reactor.IsConnected(peer)) {
-			d.askVoter(peer)
+// Unless isLate is set, it relies on the pending calls, and so dials only the voters that a majority still lacks.
+func (d *readRound) askRemainingVoters(isLate bool) {
+	r := d.router
+	voters := r.rankVoters(d.group)
+	for _, isConnected := range []bool{true, false} {
+		for _, peer := range voters {
+			isNeeded := isLate || d.pendingCount == 0 || len(d.reports)+d.pendingCount <= len(voters)/2
+			if !slices.Contains(d.asked, peer) && r.reactor.IsConnected(peer) == isConnected && (isConnected || isNeeded && !r.groups[d.group].lacksLeader) {
+				d.askVoter(peer)
+			}
 		}
 	}
 	if d.pendingCount == 0 {
@@ -198,7 +221,7 @@ func (d *readRound) askVoter(peer protocol.PeerID) {
 		if d.hasMajority(func(*protocol.ReplicaReport) bool { return true }) {
 			d.finishRound()
 		} else if err != nil || d.pendingCount == 0 || d.router.table.Routes.GetGroupConfig(d.group).Position != knownRoute {
-			d.askRemainingVoters()
+			d.askRemainingVoters(false)
 		}
 	})
 }

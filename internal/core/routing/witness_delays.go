@@ -30,6 +30,13 @@ const (
 	// at most maxReadHedgeDelay, which leaves time for the answer before leaderFallbackDelay.
 	minReadHedgeDelay = 10 * time.Millisecond
 	maxReadHedgeDelay = 500 * time.Millisecond
+	// A handshake costs as much as ten calls, and would prolong an overload that has made a witness late. A hedge that needs one
+	// therefore waits for minDialDelay, for dialLatencyFactor tail latencies, and for longer than a witness of its group
+	// has taken within slowReplyLifetime. Up to maxDialDelay, the read still has time for that hedge.
+	minDialDelay      = coldRoundTripCount * assumedRoundTrip
+	maxDialDelay      = 2 * time.Second
+	dialLatencyFactor = 4
+	slowReplyLifetime = 15 * time.Second
 )
 
 // witnessDelay describes a witness's replies to the queries that it answers from its own replica.
@@ -41,6 +48,11 @@ type witnessDelay struct {
 	distantCount int
 	isAwaited    bool
 	hasFailed    bool
+	// The witness has replied within minImprovableDelay shortly before nearUntil, so a longer delay is due to load and not to distance.
+	nearUntil reactor.Instant
+	// slowReply is the longest round trip on an open connection, until slowUntil.
+	slowReply time.Duration
+	slowUntil reactor.Instant
 }
 
 // beginMeasurement returns the function that takes the result of a call to peer.
@@ -63,13 +75,17 @@ func (r *Router) beginMeasurement(peer protocol.PeerID) (finish func(hasFailed b
 		if hasFailed {
 			return
 		}
-		sample := r.reactor.GetNow() - startedAt
+		now := r.reactor.GetNow()
+		sample := now - startedAt
 		if !isConnected {
 			sample /= coldRoundTripCount
+		} else if sample > delay.slowReply || now >= delay.slowUntil {
+			delay.slowReply, delay.slowUntil = sample, now+slowReplyLifetime
 		}
-		delay.distantCount++
 		if sample <= minImprovableDelay {
-			delay.distantCount = 0
+			delay.distantCount, delay.nearUntil = 0, now+delayLifetime
+		} else if now >= delay.nearUntil {
+			delay.distantCount++
 		}
 		switch {
 		case isConnected && delay.isExact && sample > delay.roundTrip:
@@ -107,13 +123,23 @@ func (r *Router) hasFailed(peer protocol.PeerID) bool {
 }
 
 // getReadHedgeDelay returns the time after which a read no longer relies on peer, and asks next.
-// A handshake costs as much as ten calls, and would prolong an overload that has made peer late.
-func (r *Router) getReadHedgeDelay(peer, next protocol.PeerID) time.Duration {
+func (r *Router) getReadHedgeDelay(group protocol.GroupID, peer, next protocol.PeerID) time.Duration {
 	delay := min(minReadHedgeDelay+r.estimateDelay(peer)*3/2, r.reactor.ScaleTimeout(maxReadHedgeDelay))
 	if !r.reactor.IsConnected(next) {
-		return max(delay, r.reactor.ScaleTimeout(coldRoundTripCount*assumedRoundTrip))
+		return max(delay, r.getDialDelay(group))
 	}
 	return delay
+}
+
+// getDialDelay returns the age from which a read may dial further witnesses because others are late.
+func (r *Router) getDialDelay(group protocol.GroupID) time.Duration {
+	delay := dialLatencyFactor * r.reactor.GetTailLatency()
+	for _, member := range r.listTargets(group) {
+		if known := r.delays[member.Peer]; known != nil && r.reactor.GetNow() < known.slowUntil {
+			delay = max(delay, 2*known.slowReply)
+		}
+	}
+	return max(min(delay, maxDialDelay), r.reactor.ScaleTimeout(minDialDelay))
 }
 
 // needsMeasurement reports whether a read should ask peer although it relies on reliedOn instead.

@@ -31,7 +31,10 @@ func (r *repairer) balanceReplicas(voters voterSet) {
 	share := r.population.getReplicaShare(r.leader.GetGroupConfig())
 	overloaded := followers.filterVoters(func(voter voterFacts) bool { return r.table.Routes.GetReplicaCount(voter.Peer) > share })
 	intermittent := followers.filterVoters(func(voter voterFacts) bool { return !r.getCandidateFacts(voter.Peer, voter.Member).hasLongUptime })
-	if !r.moveFullestReplica(concentrated, sharedDomainPenalty/2, candidateLimits{}) && !r.moveFullestReplica(overloaded, minReplicaGain, candidateLimits{}) {
+	if r.moveFullestReplica(concentrated, sharedDomainPenalty/2, candidateLimits{}) || r.reactor.IsCongested() {
+		return // The other moves are not worth a snapshot in an overload.
+	}
+	if !r.moveFullestReplica(overloaded, minReplicaGain, candidateLimits{}) {
 		r.moveFullestReplica(intermittent, minReplicaGain, candidateLimits{needsLongUptime: true})
 	}
 }

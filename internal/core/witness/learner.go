@@ -40,12 +40,12 @@ func (r *repairer) advanceLearner(learner protocol.Member, voters voterSet, isNe
 	now, copyCount := r.reactor.GetNow(), r.countGroupCopies(learner.Peer)
 	isCaughtUp := r.leader.IsResponsive(learner) && r.leader.IsCaughtUp(learner)
 	r.updateLearnerProgress(learner, copyCount, isCaughtUp)
-	isStalled := now-r.learner.improvedAt > learnerStallTimeout
+	isStalled := now-r.learner.improvedAt > r.reactor.ScaleInterval(learnerStallTimeout)
 	isUrgent := voters.isAtRisk() || slices.ContainsFunc(voters, func(voter voterFacts) bool { return voter.isInDanger })
 	hasWaitEnded := isUrgent && now-r.learner.caughtUpAt >= urgentHandoffTimeout ||
 		isNeeded && isStalled && r.recruiting.blockedLearnerCount >= maxBlockedLearnerCount
 	switch {
-	case r.getRemovalReason(learner) != removalReasonNone || r.leader.GetIdleDuration(learner) > learnerTimeout:
+	case r.getRemovalReason(learner) != removalReasonNone || r.leader.GetIdleDuration(learner) > r.reactor.ScaleTimeout(learnerTimeout):
 		// A peer whose disk is full falls unresponsive when it writes the snapshot, and keeps the fewest replicas.
 		r.removeLearner(learner)
 	// A group with too few voters refuses every handoff.

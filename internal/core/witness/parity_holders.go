@@ -113,7 +113,7 @@ func (a *absenceDetector) mayPing(state *holderState) bool {
 	return !state.isPinging && !a.isPaused() && a.reactor.GetNow()-state.getLastContact() >= a.getReviewInterval()
 }
 
-func (a *absenceDetector) isPaused() bool { return a.failures.isPaused(a.reactor.GetNow()) }
+func (a *absenceDetector) isPaused() bool { return a.failures.isPaused(a.reactor) }
 
 // getPingInterval returns the silence after which a holder is pinged without any other cause. For a marked holder it doubles with each
 // ping: one that restarts asks the group about its copies, but one that was only cut off does not, and its stripes are filled meanwhile.

@@ -1,0 +1,39 @@
+# Storms and heals on saturated processors
+
+## Problem
+
+With parity, 12,000 peers on 400 cores collapsed: a storm answered 87% of the reads, the 35 s after a heal 40%, and the machines were still saturated 100 s later.
+The steady state took 57% of them, so a fault has less than its own size in headroom, and any reaction that grows with slowness sustains itself.
+
+## Method
+
+240 peers in 20 groups, with 720,000 documents and their parity in memory, ran on four cores, in one network namespace for each 12. The 20 load generators read 120 times a second.
+A sixth of the peers were alerted, and switched off after 50 s. A 60/40 split of 70 s followed. One archive served all runs, and its peers were restarted on each build.
+The machine's speed varied by a factor of two, so each row is one run with its steady cost beside it, and the counts are better evidence than the shares. Counts are for one peer.
+
+| Build, with all changes above it | Steady CPU | Storm, first 10 s: handshakes for reads; reads answered | Split: handshakes; columns sent | 10 to 40 s after the heal: handshakes; reads answered |
+|---|---|---|---|---|
+| `0d460566` | 0.39% | 5.3; 94% | 25.7; 213 | 37.6; 57% |
+| 1 | 0.74% | 5.3; 83% | 9.7; 60 | 20.3; 92% |
+| 2, the first half of 3, and larger batches | 0.58% | 4.5; 79% | 11.5; 80 | 17.3; 96% |
+| 3 to 7, beside another process on half the cores | 0.48% | 2.3; 97% | 13.7; 85 | 18.3; 96% |
+
+## Changes
+
+1. **A mass failure of holders pauses their marking.** Readers reported the holders beyond the split, leaders marked them, fills reported the rest, and nearly every stripe was filled. The marks also outlasted the heal by up to 20 minutes, because a holder that was only cut off has no reason to call.
+   Six failed pings within a fifth of an epoch now start a pause of that length, and a marked holder is pinged at doubling intervals. A lasting mass loss is repaired 2 minutes later, or 5 in an overload.
+2. **An alert starts slowly.** Its period begins at 24 s and halves each second. By itself that gained nothing, because the limit of 25 s was below what the processors could do. The limit is now 60 s.
+3. **A late witness no longer causes dials.** A read that was late by 0.3 to 0.5 s dialled up to six witnesses, which was 60% of a storm's handshakes. Such a hedge now waits for longer than any recent reply has taken, up to 2 s.
+   The first version used the typical latency, which omits the slowest peer and so missed the onset. A failed call dials only what a majority lacks, and a holder without a connection asks only the leader.
+4. **Background work stretches with the latency,** by `Reactor.ScaleInterval`: gossip, the search for neighbours, and the timeouts that make a leader start a learner's snapshot again. Moves that only even out the seats wait.
+5. **Gossip has a budget of flushes,** because a flush costs a message on each link however little it carries. At full scale a peer flushed almost every second.
+6. **A congested client decodes one unlisted copy at a time.** After the heal at full scale, 56 decodings succeeded beside 20,149 reads that failed for their holder.
+   A client that repeats a comparison of views adds 32 peers of its table to its contacts, instead of about 200. Only the contacts are promised. Views fell from 470 to 294 in the split.
+7. **The backlog of a heal** is spread over up to 36 s instead of 12, as far as half of each document's grace period remains.
+
+Changes 4, 5 and 7 act on counts that grow with the archive, and these runs do not separate them.
+
+## Rejected
+
+- Postponing rotation during a storm would free a third of the transfers, but spends the grace period just when it is needed.
+- Omitting alerted peers from the samples of leases would spare the larger side of a split its comparisons of views. But with most peers alerted, a few revoked ones would be a majority of their own samples.
