@@ -36,6 +36,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A read races its holder against a decoder](decoding-reads.md)
 - [One rule for "protected"](protected-rule.md)
 - [The first figures of parity on real processes](parity-figures.md)
+- [Home links with parity](home-links-with-parity.md)
 - [The keys of a collection](collection-keys.md)
 - [The scope of a credential](collection-scope.md)
 

@@ -35,4 +35,4 @@ Three choices in the scenarios:
 - **The longest stripes were encoded first**, so after an import 79% of the documents were still unprotected when three quarters of the parity existed. Short stripes now go first.
 - **A slow load leaves large stripes nearly empty.** 500 lognormal documents a group that arrived over 3 minutes stored 3.7 to 5.2 times their bytes, and 2,000 stored 2.5 times. On `mixed` links such a load was not protected in time for a night.
 - Those slow loads had starved processors. With free ones, 400 MB took 20 s with parity, 28 s without, and 29 s with `c229af4`.
-- On `mixed` links the benchmark's administrator reached only 17 or 18 of the 24 peers, before the split too, and also without parity. The cause is unknown.
+- On `mixed` links the benchmark's administrator reached only 17 or 18 of the 24 peers, before the split too, and also without parity. [The cause](home-links-with-parity.md) was a dead splice.

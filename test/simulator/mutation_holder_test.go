@@ -198,6 +198,6 @@ var holderMutations = []mutation{
 	},
 	{
 		name: "encoder waits for a slow source without a limit", file: "core/holder/derivation.go", tests: "SourceThatTrickles",
-		original: "RunAfter(fetchTimeout, cancel)", replacement: "RunAfter(fetchTimeout, func() {})",
+		original: "RunAfter(fetchTimeout, request.cancel)", replacement: "RunAfter(fetchTimeout, func() {})",
 	},
 }

@@ -17,6 +17,9 @@ const (
 	// fetchTimeout ends a request whose source sends too slowly to stall. The columns that have arrived are kept,
 	// so a source needs only one range in that time, which is the share of derivations on a busy link of 400 kbit/s.
 	fetchTimeout = 5 * time.Minute
+	// A source is slow if it needs slowSourceFactor times as long as the median one, and more than minSlowSourceDuration, which covers a new connection.
+	slowSourceFactor      = 2
+	minSlowSourceDuration = 1500 * time.Millisecond
 )
 
 // sourceRetryDelays separate the rounds in which no source has sent anything.
@@ -38,6 +41,9 @@ type derivation struct {
 	jobs           []*stripeJob     // Those that had not ended at the start of the round.
 	idleRoundCount int              // The consecutive rounds in which no column has arrived.
 	hasLostHolder  bool             // In this round.
+	// The latest request with which half of those of a round had succeeded. medianSize is zero before the first.
+	medianDuration time.Duration
+	medianSize     int64
 	cancelFetches  []func()
 	retryTimer     *reactor.Timer
 	isInterrupted  bool
@@ -135,32 +141,53 @@ func (d *derivation) startRound() {
 
 // fetchSources runs requests, at most maxFetchCount at a time, and then done.
 func (d *derivation) fetchSources(requests []*sourceRequest, done func()) {
-	runningCount := 0
+	waiting, completedCount := requests, 0
+	var running []*sourceRequest
 	var startFetches func()
 	startFetches = func() {
-		for ; len(requests) > 0 && runningCount < maxFetchCount && !d.isInterrupted; requests = requests[1:] {
-			request := requests[0]
-			runningCount++
+		for ; len(waiting) > 0 && len(running) < maxFetchCount && !d.isInterrupted; waiting = waiting[1:] {
+			request := waiting[0]
+			running, request.startedAt = append(running, request), d.reactor.GetNow()
 			var timeout *reactor.Timer
-			cancel := d.streamer.FetchColumns(&request.ColumnFetch, func(columns []FetchedColumn) {
-				runningCount--
+			request.cancel = d.streamer.FetchColumns(&request.ColumnFetch, func(columns []FetchedColumn) {
+				running = slices.DeleteFunc(running, func(other *sourceRequest) bool { return other == request })
 				timeout.Stop()
-				if !d.isInterrupted {
-					d.recordColumns(request, columns)
+				request.paceTimer.Stop()
+				if !d.isInterrupted && d.recordColumns(request, columns) {
+					if completedCount++; completedCount == (len(requests)+1)/2 {
+						d.medianDuration, d.medianSize = d.reactor.GetNow()-request.startedAt, request.getSize()
+						d.setPaceTimers(running...)
+					}
 				}
 				startFetches()
 			})
-			timeout, d.cancelFetches = d.reactor.RunAfter(fetchTimeout, cancel), append(d.cancelFetches, cancel)
+			timeout, d.cancelFetches = d.reactor.RunAfter(fetchTimeout, request.cancel), append(d.cancelFetches, request.cancel)
+			request.paceTimer = d.reactor.NewTimer(request.cancelIfReplaceable)
+			d.setPaceTimers(request)
 		}
-		if runningCount == 0 {
+		if len(running) == 0 {
 			done()
 		}
 	}
 	startFetches()
 }
 
-func (d *derivation) recordColumns(request *sourceRequest, columns []FetchedColumn) {
-	hasFailed, hasSent := false, false
+// setPaceTimers makes requests end if they take far longer for each byte than the median one, and their stripes have other sources.
+// A round lasts as long as its slowest source, so a holder that sleeps or has a slow uplink would otherwise delay every range.
+func (d *derivation) setPaceTimers(requests ...*sourceRequest) {
+	if d.medianSize == 0 {
+		return
+	}
+	for _, request := range requests {
+		sizeRatio := max(float64(request.getSize())/float64(d.medianSize), 1)
+		limit := max(time.Duration(slowSourceFactor*sizeRatio*float64(d.medianDuration)), d.reactor.ScaleTimeout(minSlowSourceDuration))
+		request.paceTimer.Reset(max(request.startedAt+limit-d.reactor.GetNow(), 0))
+	}
+}
+
+// recordColumns reports whether the holder has sent any column.
+func (d *derivation) recordColumns(request *sourceRequest, columns []FetchedColumn) (hasSent bool) {
+	hasFailed := false
 	for index, column := range columns {
 		shard := request.shards[index]
 		d.lastErr = cmp.Or(column.Err, d.lastErr)
@@ -181,14 +208,19 @@ func (d *derivation) recordColumns(request *sourceRequest, columns []FetchedColu
 		}
 	}
 	if hasFailed && !hasSent {
+		d.report.FailedHolders = appendDistinct(d.report.FailedHolders, request.Holder)
+	}
+	if hasFailed && request.isOutpaced {
+		markSlowHolder(d.jobs, request.Holder)
+	} else if hasFailed && !hasSent {
 		d.penalizeHolder(request.Holder)
 	}
+	return hasSent
 }
 
 // penalizeHolder also covers the later stripes, each of which would otherwise wait for the same timeout.
 func (d *derivation) penalizeHolder(holder protocol.PeerID) {
 	d.hasLostHolder = true
-	d.report.FailedHolders = appendDistinct(d.report.FailedHolders, holder)
 	for _, job := range d.jobs {
 		for _, shard := range job.shards {
 			if shard.Holder == holder && shard.bytes == nil {

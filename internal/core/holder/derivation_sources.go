@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
@@ -21,6 +22,8 @@ type penalty int
 const (
 	// penaltyTransient is for a holder that is busy, or a copy that has moved. With sourceRetryDelays, maxPenalty of them take half a minute.
 	penaltyTransient penalty = 1
+	// penaltySlow orders a slow holder behind one that was busy once or twice, and before a doubtful one. It excludes no shard.
+	penaltySlow = penaltyUnreachable / 2
 	// penaltyUnreachable gives a holder a second attempt. Each can cost a stall timeout.
 	penaltyUnreachable = maxPenalty / 2
 	// At maxPenalty a shard is no source any more.
@@ -34,6 +37,8 @@ type sourceShard struct {
 	penalty  penalty // For the failures since its bytes last arrived.
 	distrust penalty // For the wrong results that it has had a part in.
 	bytes    []byte  // Of the job's current range. Nil until they have arrived.
+	// slowHolder is the holder whose request was cancelled as too slow, or zero. No second one is, so the rounds end.
+	slowHolder protocol.PeerID
 }
 
 // stripeJob is the progress of a derivation on one stripe.
@@ -113,11 +118,38 @@ func (s *sourceShard) isExcluded() bool { return s.penalty+s.distrust >= maxPena
 
 // getCost counts the group's doubt about a shard like one failure to reach it.
 func (s *sourceShard) getCost() penalty {
-	if s.IsUnavailable || s.isOutput {
-		return s.penalty + s.distrust + penaltyUnreachable
+	switch cost := s.penalty + s.distrust; {
+	case s.IsUnavailable || s.isOutput:
+		return cost + penaltyUnreachable
+	case s.isSlow():
+		return cost + penaltySlow
+	default:
+		return cost
 	}
-	return s.penalty + s.distrust
 }
+
+// markSlowHolder also covers the later stripes.
+func markSlowHolder(jobs []*stripeJob, holder protocol.PeerID) {
+	for _, job := range jobs {
+		for _, shard := range job.shards {
+			if shard.Holder == holder && shard.bytes == nil {
+				shard.slowHolder = holder
+			}
+		}
+	}
+}
+
+// needsPendingSources reports whether the job cannot replace all sources whose bytes have not arrived by those of other holders.
+// Replacing only some would not shorten the round. The sources are fixed after the first range. If every holder is slow, the first choice returns.
+func (j *stripeJob) needsPendingSources() bool {
+	pending := slices.DeleteFunc(slices.Clone(j.sources), func(source *sourceShard) bool { return source.bytes != nil })
+	replacements := slices.DeleteFunc(slices.Clone(j.shards), func(other *sourceShard) bool {
+		return other.bytes != nil || other.getCost() >= penaltyUnreachable || slices.ContainsFunc(pending, func(source *sourceShard) bool { return source.Holder == other.Holder })
+	})
+	return j.offset > 0 || len(replacements) < len(pending) || slices.ContainsFunc(pending, (*sourceShard).isSlow)
+}
+
+func (s *sourceShard) isSlow() bool { return s.slowHolder == s.Holder && s.bytes == nil }
 
 // chooseSources returns the count shards that are most likely to arrive, or nil if fewer remain.
 //
@@ -152,6 +184,26 @@ func selectWindow(jobs []*stripeJob) []*stripeJob {
 type sourceRequest struct {
 	ColumnFetch
 	shards []*sourceShard
+	jobs   []*stripeJob // One for each shard.
+
+	startedAt  reactor.Instant
+	cancel     func()
+	paceTimer  *reactor.Timer // Runs cancelIfReplaceable.
+	isOutpaced bool           // That has cancelled the request.
+}
+
+func (r *sourceRequest) cancelIfReplaceable() {
+	if !slices.ContainsFunc(r.jobs, (*stripeJob).needsPendingSources) {
+		r.isOutpaced = true
+		r.cancel()
+	}
+}
+
+func (r *sourceRequest) getSize() (size int64) {
+	for _, length := range r.Lengths {
+		size += length
+	}
+	return size
 }
 
 // planRequests returns the requests for the sources of window that have no bytes yet, with one for each holder unless that is too long.
@@ -169,7 +221,7 @@ func planRequests(id protocol.GroupID, transfer protocol.TransferID, window []*s
 				byHolder[shard.Holder], requests = request, append(requests, request)
 			}
 			request.Request.Columns = append(request.Request.Columns, protocol.ColumnRef{Stripe: job.Stripe.ID, Object: shard.Label.Object})
-			request.Lengths, request.shards = append(request.Lengths, job.getRangeLength()), append(request.shards, shard)
+			request.Lengths, request.shards, request.jobs = append(request.Lengths, job.getRangeLength()), append(request.shards, shard), append(request.jobs, job)
 		}
 	}
 	return requests
