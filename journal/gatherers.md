@@ -31,8 +31,14 @@ With only 40 peers, the first row lacks most of the handshakes of a large archiv
 **A prefix that ends within a segment** used to transfer everything below its parent. It now lists that level, and then all matching directories in one query.
 `ls big/1999`, with 1,000 results among 2 million and no rate limit, fell from 8.0 s and 466 MB to 1.6 s and 0.8 MB. That includes the gatherers, which merge the directories of their groups.
 
+**`status`**, with 400 peers and 34 groups on four cores, three alternating runs: the command took 0.73 to 0.81 CPU-seconds and 2.2 MB before, and 0.15 to 0.17 and 0.36 MB after.
+With parity and these 400 peers, `ls` at 256 kbit/s took 1.0 s and 58 kB.
+
+**Faults.** Eight clients stored, deleted and listed for 100 s among 24 peers and 64 groups with a 3 s epoch, while up to 7 peers at a time were paused.
+Of 306 listings, 249 were complete and 57 exited with 4. None had a deleted or repeated name, and no complete one lacked an acknowledged name.
+
 ## What remains
 
 - A listing with a fifth of the holders away asks a fifth of its non-empty groups directly, and the holders of their shards.
 - A listing with over 32 matches in a group, or 256 kB for one gatherer, is direct. The gatherers' first pages are then wasted.
-- `status` still asks each group directly, because its reply has a row for each holder, which a gatherer would only pass on.
+- `status` still asks each group directly, because its reply has a row for each holder, which a gatherer would only pass on. At 1,024 groups those handshakes are about 2 CPU-seconds.

@@ -15,4 +15,5 @@ That replaced the shared snapshots, and the sequence numbers that kept an older 
 On the four cores of [gatherers.md](gatherers.md), the first page of 2 million keys in directories of 1,000 fell from 14.1 s and 48 CPU-seconds to between 1.15 and 1.34 s, and 5 CPU-seconds.
 
 **What remains** is the level itself. Each leader reads every record below it to count them, and names nearly each of 2,000 directories: 1.3 million entries from 1,024 groups.
-A flat directory costs what it did.
+On 32 cores the page takes 0.23 s instead of 7.2.
+A flat directory is still read whole, and 200,000 keys took 0.83 s instead of 0.56. The probable causes, not separated, are the gatherers' wasted first pages, and connections that the benchmark's previous listing no longer leaves open.
