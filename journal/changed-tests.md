@@ -390,3 +390,4 @@ A reader who wrote none of them judged the last three rows.
 | `WaitForProtection`, the harness of `e2e/encoding`, `TestParityStartsBesideAHolderOfThePreviousRelease`, the count in `parity_formats_test.go` | They subtract `WeakCount`. | The same condition as before, because [`UnprotectedCount` has become stricter](protected-rule.md). |
 | `TestGroupNamesWhatKeepsItFromProtecting` | With five holders it expected "not protected". Now the wait and the status must both agree with the shards that the test counts. | That second rule is gone. |
 | The dashboard's browser tests and `TestAccess`; the two tests of an evacuation's outlook | Their helpers moved to `test/e2e/browser` and `webpage`, and the outlook with its tests to `peer/volunteer`. | No assertion changed. |
+| `holder/admission_test.go`, `held_copy_test.go`; three mutations | `load` has a further field, and `batch.getKind` is gone. The mutations of the stripe hint, the commit's precondition and the parity epoch follow the code. | As strict |

@@ -51,11 +51,12 @@ Only administrators, and the profiles of 'custody invite --collection NAME', hav
 
 func newCollectionSetCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "set NAME hold=on|off",
+		Use:   "set NAME (hold=on|off | epoch=DURATION|default)...",
 		Short: "Change the settings of a collection, and wait until every group enforces them",
 		Long: `Change the settings of a collection, and wait until every group enforces them. After a failure some may, and repeating the command is safe.
 
-hold=on makes the witnesses refuse every delete and overwrite, also an administrator's. Documents can still be added.`,
+hold=on makes the witnesses refuse every delete and overwrite, also an administrator's. Documents can still be added.
+epoch is the time after which a document changes holder, and at least the archive's. Danger still moves it at once.`,
 		Args: cobra.MinimumNArgs(2),
 	}
 	return app.setAdminAction(command, defaultOrderTimeout, func(ctx context.Context, archive *admin.Admin, arguments []string) error {

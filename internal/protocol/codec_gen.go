@@ -719,10 +719,11 @@ func (z *AwaitProtection) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z BatchClass) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint16(o, uint16(z.Slots))
+	o = msgp.AppendUint16(o, uint16(z.Collection))
 	return
 }
 
@@ -759,6 +760,18 @@ func (z *BatchClass) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint16
+			zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Collection")
+				return
+			}
+			z.Collection = CollectionID(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -773,7 +786,7 @@ func (z *BatchClass) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z BatchClass) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint16Size
+	s = 1 + msgp.Uint8Size + msgp.Uint16Size + msgp.Uint16Size
 	return
 }
 
@@ -8896,8 +8909,8 @@ func (z *HolderCounters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HolderLoad) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
 	o = msgp.AppendInt64(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
@@ -8910,6 +8923,7 @@ func (z *HolderLoad) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.UndecodableCount)
 	o = msgp.AppendInt64(o, z.RebuiltCount)
 	o = msgp.AppendInt64(o, z.DecodableDamagedCount)
+	o = msgp.AppendInt64(o, z.RestingByteCount)
 	return
 }
 
@@ -9022,6 +9036,14 @@ func (z *HolderLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RestingByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestingByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9036,7 +9058,7 @@ func (z *HolderLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HolderLoad) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Domain) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Domain) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -11012,8 +11034,8 @@ func (z *ListedCopy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LoadReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendInt(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
 	o = msgp.AppendInt64(o, z.Uplink)
@@ -11023,6 +11045,7 @@ func (z *LoadReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsFull)
 	o = msgp.AppendInt64(o, z.ParityByteCount)
 	o = msgp.AppendInt64(o, z.ParityLoad)
+	o = msgp.AppendInt64(o, z.RestingByteCount)
 	return
 }
 
@@ -11107,6 +11130,14 @@ func (z *LoadReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RestingByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestingByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11121,7 +11152,7 @@ func (z *LoadReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LoadReport) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -12769,8 +12800,8 @@ func (z *ObjectStripes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint8(o, uint8(z.Purpose))
 	o = msgp.AppendInt(o, z.ObjectCount)
@@ -12788,6 +12819,7 @@ func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendBool(o, z.IsRepair)
 	o = msgp.AppendBool(o, z.IsUrgent)
+	o = msgp.AppendUint16(o, uint16(z.Collection))
 	return
 }
 
@@ -12950,6 +12982,18 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint16
+			zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Collection")
+				return
+			}
+			z.Collection = CollectionID(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12964,7 +13008,7 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offer) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint16Size
 	return
 }
 

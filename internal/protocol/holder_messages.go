@@ -38,7 +38,11 @@ type Offer struct {
 	Kind ObjectKind
 	// IsRepair marks a derivation for stripes that exist, and IsUrgent one that cannot wait until the uplink has room, such as that of a recent store.
 	IsRepair, IsUrgent bool
+	Collection         CollectionID // As in BatchClass.
 }
+
+// GetClass returns the class of the offered objects, without their slots.
+func (o *Offer) GetClass() BatchClass { return BatchClass{Kind: o.Kind, Collection: o.Collection} }
 
 // ShareLimit makes a peer decline an Offer after which it would exceed either field. Zero means no limit.
 type ShareLimit struct {
@@ -58,12 +62,13 @@ type LoadReport struct {
 	IsFull bool
 	// ParityByteCount is the parity that the peer holds or expects, and ParityLoad the part of it that moves in one epoch.
 	ParityByteCount, ParityLoad int64
+	RestingByteCount            int64 // As in HolderLoad. ByteCount omits it.
 }
 
 // GetStorageReport returns a report whose ByteCount is the storage that new objects of a kind compete with.
 // Parity yields its space to documents, so it counts only against other parity.
 func (r LoadReport) GetStorageReport(kind ObjectKind) LoadReport {
-	report := LoadReport{ByteCount: r.ByteCount - r.ParityLoad, Storage: r.Storage}
+	report := LoadReport{ByteCount: r.ByteCount - r.ParityLoad + r.RestingByteCount, Storage: r.Storage}
 	if kind == KindParity {
 		report.ByteCount += r.ParityByteCount
 	}

@@ -313,6 +313,8 @@ type BatchClass struct {
 	Kind ObjectKind
 	// Slots has their placement class. It is empty in an archive without parity, which has no classes.
 	Slots SlotSet
+	// Collection is NoCollection unless the objects are in one with an epoch of its own.
+	Collection CollectionID
 }
 
 // ClassCollector is PlacementHints.Collector and CollectorRoom for the batches of one class.
@@ -393,6 +395,8 @@ type HolderLoad struct {
 	RebuiltCount int64
 	// DecodableDamagedCount is the part of DamagedCount that can be decoded.
 	DecodableDamagedCount int64
+	// RestingByteCount is the part of ByteCount that does not move in one epoch of the archive, because its collection has a longer one.
+	RestingByteCount int64
 }
 
 // TransferStatus describes a pending transfer.

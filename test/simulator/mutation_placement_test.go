@@ -79,7 +79,7 @@ var placementMutations = []mutation{
 	},
 	{
 		name: "the leader expects parity to move in each epoch", file: "core/witness/notifications.go", tests: "OncePerParityEpoch",
-		original: "s.epochs[kind]+", replacement: "s.epochs[kind*0]+",
+		original: "s.settings.GetEpochOf(class)+", replacement: "s.settings.Epoch+",
 	},
 	{
 		name: "slow receiver never abandoned", file: "core/bandwidth/transfer.go", tests: "SlowReceiver",

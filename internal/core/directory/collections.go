@@ -3,6 +3,7 @@ package directory
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"custody/internal/protocol"
 )
@@ -10,6 +11,7 @@ import (
 // collectionEffects is the fold of the orders about collections, or in a client's table that of the views.
 type collectionEffects struct {
 	states protocol.CollectionSet
+	epochs *collectionEpochs
 	grants map[protocol.PeerID]map[protocol.CollectionID]protocol.KeyGrant // The one with the highest generation.
 }
 
@@ -26,7 +28,46 @@ func (e *collectionEffects) mergeEntries(states []protocol.Collection, grants []
 		}
 		e.grants[grant.Credential][grant.Collection], hasChanged = grant, true
 	}
-	return e.states.MergeStates(states...) || hasChanged
+	if !e.states.MergeStates(states...) {
+		return hasChanged
+	}
+	epochs := collectionEpochs{byID: map[protocol.CollectionID]time.Duration{}}
+	for _, state := range e.states {
+		if state.Epoch > 0 {
+			epochs.byID[state.ID], epochs.longest = state.Epoch, max(epochs.longest, state.Epoch)
+		}
+	}
+	if len(epochs.byID) == 0 {
+		e.epochs = nil
+	} else if e.epochs == nil || !maps.Equal(e.epochs.byID, epochs.byID) {
+		e.epochs = &epochs
+	}
+	return true
+}
+
+// collectionEpochs is immutable, and is replaced only if an epoch changes. Two Settings therefore compare equal if their epochs do. It may be nil.
+type collectionEpochs struct {
+	byID    map[protocol.CollectionID]time.Duration
+	longest time.Duration
+}
+
+func (e *collectionEpochs) getEpoch(id protocol.CollectionID) time.Duration {
+	if e == nil || id == protocol.NoCollection {
+		return 0
+	}
+	return e.byID[id]
+}
+
+func (e *collectionEpochs) getLongest() time.Duration {
+	if e == nil {
+		return 0
+	}
+	return e.longest
+}
+
+// HasSameEpochs reports whether every object has one epoch under both settings.
+func (s Settings) HasSameEpochs(other Settings) bool {
+	return s.Epoch == other.Epoch && s.GetParityEpoch() == other.GetParityEpoch() && s.collections == other.collections
 }
 
 // MergeCollections stores the entries of an order, or those of a View in the partial table of a client.

@@ -32,7 +32,11 @@ type storedOrder struct {
 }
 
 // GetSettings returns the settings of the newest settings order, or the initial ones.
-func (o *Orders) GetSettings() Settings { return o.effects.settings }
+func (o *Orders) GetSettings() Settings {
+	settings := o.effects.settings
+	settings.collections = o.effects.collections.epochs
+	return settings
+}
 
 // SetSettings stores the settings of a View in the partial table of a client, which gets no orders.
 func (o *Orders) SetSettings(settings Settings) { o.effects.settings = settings }

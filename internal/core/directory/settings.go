@@ -28,35 +28,42 @@ type Settings struct {
 	HasParityFormat bool
 	ParityEpoch     time.Duration // Zero selects the default.
 	RebuildDelay    time.Duration // Zero selects the default.
+
+	collections *collectionEpochs // Nil while no collection has an epoch of its own.
 }
 
 // UsesParity reports whether the archive protects its documents by parity, and places objects by their classes.
 func (s Settings) UsesParity() bool { return s.HasParityFormat && !s.IsParityOff }
 
 // GetParityEpoch returns the time after which a parity object changes holder. It is never below Epoch.
+// Stripes mix collections, so by default parity moves no more often than the slowest. Otherwise it would undo what that epoch saves.
 func (s Settings) GetParityEpoch() time.Duration {
-	return max(cmp.Or(s.ParityEpoch, defaultParityEpochCount*s.Epoch), s.Epoch)
+	return max(cmp.Or(s.ParityEpoch, max(defaultParityEpochCount*s.Epoch, s.collections.getLongest())), s.Epoch)
 }
 
-// GetEpochOf returns the time after which an object of a kind changes holder.
-func (s Settings) GetEpochOf(kind protocol.ObjectKind) time.Duration {
-	if kind == protocol.KindParity {
+// GetEpochOf returns the time after which an object of a class changes holder.
+func (s Settings) GetEpochOf(class protocol.BatchClass) time.Duration {
+	if class.Kind == protocol.KindParity {
 		return s.GetParityEpoch()
 	}
-	return s.Epoch
+	return max(s.Epoch, s.collections.getEpoch(class.Collection))
 }
 
-// GetLoad returns how many of byteCount bytes of a kind move in one Epoch.
-func (s Settings) GetLoad(kind protocol.ObjectKind, byteCount int64) int64 {
-	if kind == protocol.KindDocument || s.Epoch <= 0 {
+// GetLoad returns how many of byteCount bytes of a class move in one Epoch.
+func (s Settings) GetLoad(class protocol.BatchClass, byteCount int64) int64 {
+	epoch := s.GetEpochOf(class)
+	if epoch == s.Epoch || s.Epoch <= 0 {
 		return byteCount
 	}
-	return int64(float64(byteCount) * float64(s.Epoch) / float64(s.GetParityEpoch()))
+	return int64(float64(byteCount) * float64(s.Epoch) / float64(epoch))
 }
 
 // GetBatchClass returns the class of the batches that may contain an object.
 func (s Settings) GetBatchClass(id protocol.ObjectID) protocol.BatchClass {
 	class := protocol.BatchClass{Kind: id.GetRotationKind()}
+	if s.collections != nil && s.collections.getEpoch(id.GetCollection()) > s.Epoch {
+		class.Collection = id.GetCollection()
+	}
 	if s.UsesParity() {
 		class.Slots.AddSlot(id.GetSlot())
 	}

@@ -8,12 +8,12 @@ import (
 )
 
 func TestStreamTakesTheSmallestReservationThatCoversIt(t *testing.T) {
-	reserved := reservations{{load{1, 300, 0, 0}, 1, 0, 9}, {load{1, 200, 0, 0}, 1, 0, 9}, {load{1, 100, 0, 0}, 1, 0, 5}, {load{1, 150, 0, 0}, 2, 0, 9}, {load{1, 150, 0, 0}, 1, 7, 9}}
+	reserved := reservations{{load{1, 300, 0, 0, 0}, 1, 0, 9}, {load{1, 200, 0, 0, 0}, 1, 0, 9}, {load{1, 100, 0, 0, 0}, 1, 0, 5}, {load{1, 150, 0, 0, 0}, 2, 0, 9}, {load{1, 150, 0, 0, 0}, 1, 7, 9}}
 	expectEqual(t, "the release for a larger stream", reserved.releaseSmallest(1, 0, 301), false)
 	expectEqual(t, "the release", reserved.releaseSmallest(1, 0, 150), true)
-	expectEqual(t, "the total", reserved.getTotal(), load{4, 700, 0, 0})
+	expectEqual(t, "the total", reserved.getTotal(), load{4, 700, 0, 0, 0})
 	reserved.releaseExpired(5)
-	expectEqual(t, "the total after an expiry", reserved.getTotal(), load{3, 600, 0, 0})
+	expectEqual(t, "the total after an expiry", reserved.getTotal(), load{3, 600, 0, 0, 0})
 }
 
 func TestOfferIsDeclinedOnlyWithinTheLimitsThatItHas(t *testing.T) {
@@ -40,7 +40,7 @@ func TestOfferIsDeclinedOnlyWithinTheLimitsThatItHas(t *testing.T) {
 func TestHeaderWithAnInvalidLabelIsRefused(t *testing.T) {
 	valid := protocol.Label{Object: protocol.ObjectID{1}, Transfer: 3, Size: 10}
 	total, err := validateLabels(&protocol.StreamHeader{Transfer: 3, Labels: []protocol.Label{valid, {Transfer: 3, Size: 5}}}, 2)
-	expectEqual(t, "the load", total, load{2, 15, 0, 0})
+	expectEqual(t, "the load", total, load{2, 15, 0, 0, 0})
 	expectEqual(t, "the error", err, nil)
 	for name, labels := range map[string][]protocol.Label{
 		"none":             nil,

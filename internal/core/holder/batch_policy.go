@@ -25,7 +25,7 @@ const (
 
 // batchPolicy alone decides when a batch is due, and which copies may share a handoff.
 //
-// A deadline is never later than one epoch of the batch's kind after the arrival, unless that epoch has changed since.
+// A deadline is never later than one epoch of the batch's fastest class after the arrival, unless that epoch has changed since.
 // A handoff has the copies of one group and one protocol.BatchClass, grouped by batch, and never mixes current copies with spares.
 type batchPolicy struct {
 	*localPeer
@@ -45,12 +45,15 @@ type holdState struct {
 	acquiredAt    reactor.Instant
 	deadline      reactor.Instant // When the last byte of the next handoff should leave.
 	extraDuration time.Duration   // By which deadline is advanced, because the largest object streams longer than a full batch.
-	isExpedited   bool            // The batch must leave now, whatever acquiredAt says.
+	// epochExtension is the time by which the epoch of all its documents exceeds the archive's.
+	epochExtension time.Duration
+	isExpedited    bool // The batch must leave now, whatever acquiredAt says.
 	// isDisplaced makes the batch leave also while rotation is paused: it is the output of a derivation, or documents need its space.
 	isDisplaced bool
 }
 
 func newBatchPolicy(peer *localPeer, inventory *Inventory, link *bandwidth.Link) *batchPolicy {
+	inventory.changeSettings(peer.getSettings())
 	return &batchPolicy{
 		localPeer: peer, inventory: inventory, link: link,
 		settings: peer.getSettings(), startedAt: peer.reactor.GetNow(), resumedAt: math.MinInt64,
@@ -59,8 +62,8 @@ func newBatchPolicy(peer *localPeer, inventory *Inventory, link *bandwidth.Link)
 
 func (p *batchPolicy) getEpoch() time.Duration { return p.settings.Epoch }
 
-func (p *batchPolicy) getMaxLead() time.Duration {
-	return time.Duration(maxLeadShare * float64(p.getEpoch()))
+func (p *batchPolicy) getMaxLead(hold holdState) time.Duration {
+	return time.Duration(maxLeadShare * float64(p.getEpoch()+hold.epochExtension))
 }
 
 // addReceivedBatch adds the copies of a transfer of size bytes. Only rotation arrives evenly over time.
@@ -78,10 +81,18 @@ func (p *batchPolicy) addReceivedBatch(received StoredBatch, purpose protocol.Pu
 }
 
 func (p *batchPolicy) getHoldEpoch(stored StoredBatch) time.Duration {
-	if slices.ContainsFunc(stored.Labels, func(label protocol.Label) bool { return !label.Object.IsParity() }) {
-		return p.settings.Epoch
+	epoch, _ := getBatchEpoch(p.settings, stored.Labels)
+	return epoch
+}
+
+// getBatchEpoch returns the shortest epoch of any document among labels, or else that of parity, and holdState.epochExtension.
+func getBatchEpoch(settings directory.Settings, labels []protocol.Label) (epoch, extension time.Duration) {
+	for _, label := range labels {
+		if own := settings.GetEpochOf(settings.GetBatchClass(label.Object)); !label.Object.IsParity() && (epoch == 0 || own < epoch) {
+			epoch = own
+		}
 	}
-	return p.settings.GetParityEpoch()
+	return cmp.Or(epoch, settings.GetParityEpoch()), max(epoch-settings.Epoch, 0)
 }
 
 // addStoredBatch adds copies that were on the disk at the start.
@@ -99,8 +110,9 @@ func (p *batchPolicy) addStoredBatch(found StoredBatch) *batch {
 func (p *batchPolicy) addBatch(stored StoredBatch, age, remaining time.Duration) *batch {
 	now := p.reactor.GetNow()
 	hold := holdState{acquiredAt: now - age}
+	_, hold.epochExtension = getBatchEpoch(p.settings, stored.Labels)
 	for _, label := range stored.Labels {
-		hold.extraDuration = max(hold.extraDuration, min(p.link.GetExtraDuration(label.Size), p.getMaxLead()))
+		hold.extraDuration = max(hold.extraDuration, min(p.link.GetExtraDuration(label.Size), p.getMaxLead(hold)))
 	}
 	hold.deadline = now + remaining - min(hold.extraDuration, max(remaining, 0))
 	return p.inventory.addBatch(stored, hold)
@@ -132,7 +144,7 @@ func (p *batchPolicy) drawFirstHoldDuration(id protocol.GroupID, size int64, epo
 func (p *batchPolicy) spreadDeadlines() {
 	now := p.reactor.GetNow()
 	documents, parity := splitByKind(p.inventory.batches)
-	for _, batches := range [][]*batch{documents, parity} {
+	for _, batches := range append(splitByEpoch(documents), parity) {
 		for index, b := range batches {
 			spacing := (batches[len(batches)-1].hold.deadline - now) / time.Duration(len(batches))
 			b.hold.deadline = min(b.hold.deadline, now+time.Duration(index+1)*spacing)
@@ -152,16 +164,44 @@ func splitByKind(batches []*batch) (documents, parity []*batch) {
 	return documents, parity
 }
 
+// splitByEpoch returns one list for each epoch among documents, the shortest first. Each list keeps their order.
+func splitByEpoch(documents []*batch) (lists [][]*batch) {
+	compareEpochs := func(list []*batch, b *batch) int {
+		return cmp.Compare(list[0].hold.epochExtension, b.hold.epochExtension)
+	}
+	if !slices.ContainsFunc(documents, func(b *batch) bool { return compareEpochs(documents, b) != 0 }) && len(documents) > 0 {
+		return [][]*batch{documents}
+	}
+	for _, b := range documents {
+		index, isListed := slices.BinarySearchFunc(lists, b, compareEpochs)
+		if !isListed {
+			lists = slices.Insert(lists, index, nil)
+		}
+		lists[index] = append(lists[index], b)
+	}
+	return lists
+}
+
 // rescaleDeadlines must follow each change of the settings.
 func (p *batchPolicy) rescaleDeadlines() {
 	former := p.settings
 	p.settings = p.getSettings()
+	if p.settings.HasSameEpochs(former) {
+		return
+	}
+	p.inventory.changeSettings(p.settings)
 	if p.settings.Epoch < former.Epoch {
 		p.link.AdvanceDeadlines(float64(p.settings.Epoch) / float64(former.Epoch))
 	}
 	for _, b := range p.inventory.batches {
-		epoch := p.settings.GetEpochOf(b.getKind())
-		b.hold.rescaleDeadline(p.reactor.GetNow(), epoch, float64(epoch)/float64(former.GetEpochOf(b.getKind())))
+		var labels []protocol.Label
+		for _, held := range b.copies {
+			labels = append(labels, held.label)
+		}
+		formerEpoch, _ := getBatchEpoch(former, labels)
+		epoch, extension := getBatchEpoch(p.settings, labels)
+		b.hold.epochExtension = extension
+		b.hold.rescaleDeadline(p.reactor.GetNow(), epoch, float64(epoch)/float64(formerEpoch))
 	}
 	p.inventory.reorderBatches()
 }
@@ -220,16 +260,16 @@ func (p *batchPolicy) trackPause() {
 // isHeldTooLong ignores the time before the end of a pause. The time before a restart counts, so that restarts hide no stalled copy.
 // Parity waits for documents, so it has no bound on its hold.
 func (p *batchPolicy) isHeldTooLong(b *batch) bool {
-	return !b.isParity() && !p.isRotationPaused() && p.maySend() && p.exceedsMaxHold(max(b.hold.acquiredAt, p.resumedAt))
+	return !b.isParity() && !p.isRotationPaused() && p.maySend() && p.exceedsMaxHold(b, max(b.hold.acquiredAt, p.resumedAt))
 }
 
 // isHeldTooLongByProcess involves no wall clock.
 func (p *batchPolicy) isHeldTooLongByProcess(b *batch) bool {
-	return p.isHeldTooLong(b) && p.exceedsMaxHold(p.startedAt)
+	return p.isHeldTooLong(b) && p.exceedsMaxHold(b, p.startedAt)
 }
 
-func (p *batchPolicy) exceedsMaxHold(since reactor.Instant) bool {
-	return p.reactor.GetNow()-since > p.getEpoch()+protocol.GracePeriod
+func (p *batchPolicy) exceedsMaxHold(b *batch, since reactor.Instant) bool {
+	return p.reactor.GetNow()-since > p.getEpoch()+b.hold.epochExtension+protocol.GracePeriod
 }
 
 // getRemainingHoldDuration returns the time until the handoff of a batch is due, or 0.
@@ -271,7 +311,7 @@ func (p *batchPolicy) chooseClass(b *batch) protocol.BatchClass {
 func (p *batchPolicy) planHandoff(head *batch, countLimit int) *handoff {
 	now, isEvacuating := p.reactor.GetNow(), p.isEvacuating()
 	outgoing := &handoff{group: head.group, class: p.chooseClass(head), purpose: protocol.PurposeRotation, deadline: head.hold.deadline}
-	epoch := p.settings.GetEpochOf(outgoing.class.Kind)
+	epoch := p.settings.GetEpochOf(outgoing.class)
 	if !head.hold.isExpedited {
 		// The deadline of a first hold duration only spreads the load, so missing it justifies no haste.
 		outgoing.deadline = max(head.hold.deadline, head.hold.acquiredAt+epoch*minHoldPercent/100)
@@ -325,7 +365,7 @@ func selectClass(b *batch, class protocol.BatchClass) (selected selection) {
 	}
 	for _, held := range b.copies {
 		id := held.label.Object
-		if held.phase == phaseCurrent && id.GetRotationKind() == class.Kind && (class.Slots == 0 || class.Slots.HasSlot(id.GetSlot())) {
+		if held.phase == phaseCurrent && id.GetRotationKind() == class.Kind && held.classCollection == class.Collection && (class.Slots == 0 || class.Slots.HasSlot(id.GetSlot())) {
 			selected.addCopy(held)
 		}
 	}

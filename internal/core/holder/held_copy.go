@@ -40,10 +40,11 @@ type heldCopy struct {
 
 	damage protocol.Code // CodeMissing or CodeCorrupt, unless the copy is intact.
 	// status is the group's last answer, and initially pending. It is also spare if the record marks an intact copy as damaged.
-	status     protocol.CopyStatus
-	isAbsent   bool // The group lists the copy on this peer, but the disk has no label for it.
-	wasCurrent bool // This process has seen the group record the copy.
-	isForeign  bool // A reply had the copy among its ForeignIndexes.
+	status          protocol.CopyStatus
+	isAbsent        bool                  // The group lists the copy on this peer, but the disk has no label for it.
+	classCollection protocol.CollectionID // That of its protocol.BatchClass.
+	wasCurrent      bool                  // This process has seen the group record the copy.
+	isForeign       bool                  // A reply had the copy among its ForeignIndexes.
 	// isRetained marks parity that its group has refused to release, because a document depends on it. It then moves as a document.
 	isRetained bool
 

@@ -34,12 +34,12 @@ func TestInventoryKeepsItsTotalsAndOrderUntilTheLastCopyLeaves(t *testing.T) {
 	later, earlier := addCurrentBatch(inventory, 9, 10, 20), addCurrentBatch(inventory, 5, 300)
 	absent := later.addAbsentCopy(protocol.CopyRef{Object: protocol.ObjectID{1}, Transfer: 9})
 	expectEqual(t, "the first transfer", inventory.batches[0].transfer, 5)
-	expectEqual(t, "the load", inventory.load, load{3, 330, 0, 0})
+	expectEqual(t, "the load", inventory.load, load{3, 330, 0, 0, 0})
 	expectEqual(t, "the group's copy count", inventory.countGroupCopies(0), 4)
 
 	inventory.removeCopies([]*heldCopy{later.copies[0], absent, earlier.copies[0]})
-	expectEqual(t, "the remaining load", inventory.load, load{1, 20, 0, 0})
-	expectEqual(t, "the current load", newLoad(later.getKind(), later.currentCount, later.currentSize), load{1, 20, 0, 0})
+	expectEqual(t, "the remaining load", inventory.load, load{1, 20, 0, 0, 0})
+	expectEqual(t, "the current load", load{objectCount: later.currentCount, byteCount: later.currentSize}, load{objectCount: 1, byteCount: 20})
 	expectEqual(t, "the batch count", len(inventory.batches), 1)
 
 	inventory.removeCopies([]*heldCopy{later.copies[0]})

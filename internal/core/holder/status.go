@@ -33,7 +33,7 @@ type Status struct {
 	DownloadRate       int64         // Likewise, but only a lower bound.
 	HandoffPace        int64         // Bytes per second, or 0 if unlimited.
 	UplinkLimit        int64         // The lower of UploadRate and the volunteer's limit.
-	OldestHoldDuration time.Duration
+	OldestHoldDuration time.Duration // Less the time by which the epoch of its collection exceeds the archive's.
 
 	BlockedOverdueCount int // Copies that OverdueCount omits only because their groups are blocked.
 
@@ -81,7 +81,7 @@ func (h *Holder) GetStatus() Status {
 	}
 	for _, b := range h.Inventory.batches {
 		if !b.isParity() {
-			status.OldestHoldDuration = max(status.OldestHoldDuration, h.peer.reactor.GetNow()-b.hold.acquiredAt)
+			status.OldestHoldDuration = max(status.OldestHoldDuration, h.peer.reactor.GetNow()-b.hold.acquiredAt-b.hold.epochExtension)
 		}
 		status.addBatch(b, h.policy.isHeldTooLong(b), h.peer.maySend())
 	}

@@ -81,7 +81,7 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 		if query.Holder != 0 && l.records.GetManifestLink(current).IsManifest() {
 			record.IsDecodable = isDecodable && record.Damage != protocol.CodeUnrecovered
 		}
-		if query.MaxHoldDuration > 0 && !current.Label.Object.IsParity() && l.records.MeasureHold(current) > query.MaxHoldDuration {
+		if query.MaxHoldDuration > 0 && !current.Label.Object.IsParity() && l.records.ExceedsHold(current, query.MaxHoldDuration) {
 			page.OverdueIndexes = append(page.OverdueIndexes, len(page.Records))
 		}
 		if query.OmitDetails {

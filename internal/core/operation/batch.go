@@ -25,11 +25,13 @@ const (
 type BatchKey struct {
 	Group protocol.GroupID
 	Class protocol.Slot // Zero in an archive without parity.
+	// Collection keeps objects with different epochs apart.
+	Collection protocol.CollectionID
 }
 
 // NewBatchKey keeps the placement classes apart if usesParity is set, because the members of a stripe must not share their first holder.
 func NewBatchKey(object protocol.ObjectID, groupCount int, usesParity bool) BatchKey {
-	key := BatchKey{Group: object.GetGroup(groupCount)}
+	key := BatchKey{Group: object.GetGroup(groupCount), Collection: object.GetCollection()}
 	if usesParity {
 		key.Class = object.GetSlot()
 	}

@@ -28,13 +28,6 @@ const (
 // restartTimes has the peers that may have restarted within about notificationPeriod.
 type restartTimes map[protocol.PeerID]reactor.Instant
 
-// epochs is indexed by protocol.ObjectKind.
-type epochs [2]time.Duration
-
-func getEpochs(settings directory.Settings) epochs {
-	return epochs{protocol.KindDocument: settings.Epoch, protocol.KindParity: settings.GetParityEpoch()}
-}
-
 // notifier sends holders the lists of their copies.
 type notifier struct {
 	leaderContext
@@ -44,12 +37,12 @@ type notifier struct {
 	// Each priority has the result of at most one scan. Overdue copies have the low one.
 	queue             *reactor.CallQueue
 	nextOverdueScanAt reactor.Instant
-	epochs            epochs // The settings at the last tick.
+	settings          directory.Settings // At the last change of an epoch.
 	isScanning        bool
 }
 
 func newNotifier(shared leaderContext, restarts restartTimes) *notifier {
-	n := &notifier{leaderContext: shared, restarts: restarts, epochs: getEpochs(shared.table.Orders.GetSettings()), restartedHolders: map[protocol.PeerID]bool{}}
+	n := &notifier{leaderContext: shared, restarts: restarts, settings: shared.table.Orders.GetSettings(), restartedHolders: map[protocol.PeerID]bool{}}
 	n.nextOverdueScanAt = n.reactor.GetNow() + n.reactor.AddJitter(overdueScanInterval)
 	n.queue = n.reactor.NewCallQueue(maxNotificationCallCount, notificationRetryDelay)
 	n.reactor.RunAfter(notificationRetryDelay, n.inheritNotifications)
@@ -66,9 +59,9 @@ func (n *notifier) hasRestartedRecently(peer protocol.PeerID) bool {
 
 func (n *notifier) notifyHolders() {
 	settings, now := n.table.Orders.GetSettings(), n.reactor.GetNow()
-	if getEpochs(settings) != n.epochs {
+	if !settings.HasSameEpochs(n.settings) {
 		// Holders spread their copies over the new epoch, and notifications would turn that into one wave.
-		n.epochs, n.nextOverdueScanAt = getEpochs(settings), now+min(settings.Epoch, n.epochs[protocol.KindDocument])
+		n.settings, n.nextOverdueScanAt = settings, now+min(settings.Epoch, n.settings.Epoch)
 		n.queue.DiscardWaiting(reactor.PriorityLow)
 	}
 	scansOverdue := now >= n.nextOverdueScanAt && !settings.RotationPaused && n.queue.GetWaitingCount(reactor.PriorityLow) == 0
@@ -85,12 +78,12 @@ func (n *notifier) notifyHolders() {
 		}
 	}
 	scan := &notificationScan{
-		restartedHolders: n.restartedHolders, scansOverdue: scansOverdue, now: n.reactor.Clock.GetWallTime(), epochs: n.epochs,
+		restartedHolders: n.restartedHolders, scansOverdue: scansOverdue, now: n.reactor.Clock.GetWallTime(), settings: n.settings,
 		changed: copiesByHolder{}, overdue: copiesByHolder{},
 	}
 	n.restartedHolders = map[protocol.PeerID]bool{}
-	if n.leader.GetLedger().GetRecords().HasCustody(func(holder protocol.PeerID, heldSince protocol.Timestamp, kind protocol.ObjectKind) bool {
-		return scan.selectList(records.HeldCopy{Holder: holder, HeldSince: heldSince}, kind) != nil
+	if n.leader.GetLedger().GetRecords().HasCustody(func(holder protocol.PeerID, heldSince protocol.Timestamp, class protocol.BatchClass) bool {
+		return scan.selectList(records.HeldCopy{Holder: holder, HeldSince: heldSince}, class) != nil
 	}) {
 		n.continueScan(scan)
 	}
@@ -101,21 +94,21 @@ type notificationScan struct {
 	restartedHolders map[protocol.PeerID]bool
 	scansOverdue     bool
 	now              protocol.Timestamp
-	epochs           epochs
+	settings         directory.Settings
 
 	cursor           records.ScanCursor
 	changed, overdue copiesByHolder
 }
 
 // selectList returns nil if the copy needs no notification.
-func (s *notificationScan) selectList(held records.HeldCopy, kind protocol.ObjectKind) copiesByHolder {
+func (s *notificationScan) selectList(held records.HeldCopy, class protocol.BatchClass) copiesByHolder {
 	switch checksAge := s.scansOverdue && held.Damage == protocol.CodeOK; {
 	case held.Damage == protocol.CodeUnrecovered:
 		return nil
 	// A hold duration that begins in the future shows that this clock is behind, and cannot tell which copies are overdue.
 	case s.restartedHolders[held.Holder], checksAge && held.HeldSince.Sub(s.now) > overdueScanInterval:
 		return s.changed
-	case checksAge && s.now.Sub(held.HeldSince) > s.epochs[kind]+overdueScanInterval:
+	case checksAge && s.now.Sub(held.HeldSince) > s.settings.GetEpochOf(class)+overdueScanInterval:
 		return s.overdue
 	default:
 		return nil
@@ -127,7 +120,7 @@ func (n *notifier) continueScan(scan *notificationScan) {
 		return
 	}
 	n.isScanning = !n.leader.GetLedger().GetRecords().ScanCopies(&scan.cursor, func(held records.HeldCopy) {
-		if list := scan.selectList(held, held.Ref.Object.GetRotationKind()); list != nil {
+		if list := scan.selectList(held, scan.settings.GetBatchClass(held.Ref.Object)); list != nil {
 			list[held.Holder] = append(list[held.Holder], held.Ref)
 		}
 	})
@@ -136,7 +129,7 @@ func (n *notifier) continueScan(scan *notificationScan) {
 		return
 	}
 	n.enqueueNotifications(scan.changed, reactor.PriorityHigh, false)
-	if scan.epochs == n.epochs {
+	if scan.settings.HasSameEpochs(n.settings) {
 		n.enqueueNotifications(scan.overdue, reactor.PriorityLow, true)
 	}
 }

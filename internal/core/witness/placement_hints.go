@@ -23,13 +23,13 @@ type collector struct {
 
 // estimateLoads returns the hints without collectors.
 func (p *placer) estimateLoads() *protocol.PlacementHints {
-	table, stored := p.table, p.leader.GetLedger().GetRecords()
+	table, settings, stored := p.table, p.table.Orders.GetSettings(), p.leader.GetLedger().GetRecords()
 	// The IDs of documents are uniform, so this group stands for every other in the estimate of a peer's fair load.
 	// The chunks of a document are all in one group, so their bytes and their share of the parity count once. Holders correct that from their samples.
 	eligibleCount, groupCount := table.Peers.GetEligibleCount(), table.GetArchive().GroupCount
 	fairLoad := stored.GetDocumentCount() * groupCount / max(1, eligibleCount)
 	documentBytes, chunkBytes := int64(stored.GetDocumentCount())*stored.GetMeanDocumentSize(), stored.GetChunkByteCount()
-	movedBytes := documentBytes + chunkBytes + table.Orders.GetSettings().GetLoad(protocol.KindParity, stored.GetParityByteCount())
+	movedBytes := documentBytes + chunkBytes - stored.GetRestingByteCount(settings.Epoch) + settings.GetLoad(protocol.BatchClass{Kind: protocol.KindParity}, stored.GetParityByteCount())
 	movedChunkBytes := int64(float64(movedBytes) * float64(chunkBytes) / float64(max(1, documentBytes+chunkBytes)))
 	// The margin keeps most batches of uneven objects below MaxBatchSize.
 	sizeLimit := int(protocol.MaxBatchSize * 3 / 4 / stored.GetMeanDocumentSize())
@@ -79,7 +79,7 @@ func (p *placer) recordBatch(receiver protocol.PeerID, first protocol.ObjectID, 
 		current.count += count
 	case count <= batchLimit/2:
 		// The collector passes its first batch on after one epoch, so later batches would not join it.
-		lifetime := settings.GetEpochOf(first.GetRotationKind()) * 3 / 4
+		lifetime := settings.GetEpochOf(settings.GetBatchClass(first)) * 3 / 4
 		*current = collector{class: current.class, peer: receiver, count: count, expiresAt: p.reactor.GetNow() + lifetime}
 	}
 }

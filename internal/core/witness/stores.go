@@ -155,7 +155,8 @@ func (p *placer) planSearch(request *protocol.PrepareStore) (search placement.Se
 	settings := p.table.Orders.GetSettings()
 	class := settings.GetBatchClass(request.Items[0].Object)
 	search.PreferClasses(class.Slots)
-	search.Scale = placement.Scale{Epoch: settings.Epoch, FairByteCount: hints.FairByteCount, TransferSize: search.Offer.ByteCount}
+	search.Scale = placement.Scale{Epoch: settings.Epoch, FairByteCount: hints.FairByteCount, TransferSize: settings.GetLoad(class, search.Offer.ByteCount)}
+	search.Offer.Collection = class.Collection
 	search.Offer.ShareLimit.UploadDuration = search.Scale.GetUploadBudget()
 	if isLarge {
 		search.Offer.ShareLimit.UploadDuration /= 2

@@ -8,6 +8,7 @@ import (
 
 	"custody/internal/access/sealing"
 	"custody/internal/base/concurrency"
+	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
 
@@ -67,6 +68,7 @@ func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
 	r.addFindings(FindingMissing, group, 0, status.Chunks.Incomplete...) // No peer has the chunk.
 	settings := r.admin.GetSettings()
 	maxHoldDuration := settings.GetEpoch() + protocol.GracePeriod
+	epochs := readTable(r.admin, func(table *directory.Table) directory.Settings { return table.Orders.GetSettings() })
 	window, windowCount := recordWindow{}, 0
 	query := protocol.ListRecords{OmitDetails: true, MaxHoldDuration: maxHoldDuration, IncludesParity: true, ExcludedHolders: r.silentPeers}
 	for page, err := range r.admin.listRecords(ctx, group, query) {
@@ -82,7 +84,7 @@ func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
 			documentCount += countIf(!sealing.IsBucketMarker(record.Label.Object) && record.Label.Object.GetKind() == protocol.KindDocument)
 			parityCount += countIf(record.Label.Object.IsParity())
 			r.sampleRecord(record)
-			r.addRecord(window, group, record, page.IsRecovering(), settings.Rotation == RotationOn && isRecordOverdue(page, index, status.Time, maxHoldDuration))
+			r.addRecord(window, group, record, page.IsRecovering(), settings.Rotation == RotationOn && isRecordOverdue(page, index, status.Time, epochs.GetEpochOf(epochs.GetBatchClass(record.Label.Object))+protocol.GracePeriod))
 		}
 		r.addToCount(&r.report.CheckedCount, documentCount)
 		r.addToCount(&r.report.CheckedParityCount, parityCount)
@@ -163,7 +165,7 @@ func (r *audit) isInitiallyUnreachable(peer protocol.PeerID) bool {
 	return isDown || containsID(r.silentPeers, peer)
 }
 
-// isRecordOverdue requires a page that was listed with maxHoldDuration. Parity waits for documents, so it is never overdue.
+// isRecordOverdue takes the maxHoldDuration of that record, and a page that was listed with the archive's. Parity waits for documents, so it is never overdue.
 func isRecordOverdue(page *protocol.RecordPage, index int, leaderTime protocol.Timestamp, maxHoldDuration time.Duration) bool {
 	_, isMeasuredOverdue := slices.BinarySearch(page.OverdueIndexes, index)
 	record := &page.Records[index]

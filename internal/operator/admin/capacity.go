@@ -23,13 +23,13 @@ const (
 func (s *Survey) getShortestEpoch(addedParityShare float64) time.Duration {
 	var measuredRate, measuredCount int64
 	var byteCount float64
-	// An explicit parity_epoch would not follow a new epoch, so the result is then an approximation.
+	// An explicit parity_epoch, or the epoch of a collection, would not follow a new epoch, so the result is then an approximation.
 	parityWeight := float64(s.Status.Epoch) / float64(max(s.Status.ParityEpoch, s.Status.Epoch, 1))
 	var lowerBounds []int64
 	for index := range s.Peers {
 		peer := &s.Peers[index]
 		if peer.IsReachable {
-			byteCount += float64(peer.ByteCount) + parityWeight*(float64(peer.ParityByteCount)+addedParityShare*float64(peer.ByteCount))
+			byteCount += float64(peer.ByteCount-peer.restingByteCount) + parityWeight*(float64(peer.ParityByteCount)+addedParityShare*float64(peer.ByteCount))
 		}
 		switch {
 		case !peer.isUsable():

@@ -20,8 +20,10 @@ func (s *CollectionSettings) ApplyAssignment(assignment string) (err error) {
 	switch key, value := cutAssignment(assignment); {
 	case key == "hold" && (value == "on" || value == "off"):
 		s.IsHeld = new(value == "on")
+	case key == "epoch":
+		s.Epoch, err = parseOptionalDurationSetting(key, value)
 	default:
-		err = protocol.NewError(protocol.CodeInvalid, "invalid setting %q: expected hold=on|off", assignment)
+		err = protocol.NewError(protocol.CodeInvalid, "invalid setting %q: expected hold=on|off or epoch=DURATION|default", assignment)
 	}
 	return err
 }

@@ -16,6 +16,7 @@ type holderLoad struct {
 	decodableCount, decodableDamagedCount int64
 	// objectCount and byteCount exclude parity.
 	parityCount, parityByteCount int64
+	restingByteCount             int64 // As in protocol.HolderLoad.
 	// unchangedOverdueCount is the part of overdueCount that the holder's clock can refute. An overwrite restarts its measurement.
 	unchangedOverdueCount int64
 
@@ -37,6 +38,7 @@ func (h holderLoad) addGroupLoad(load protocol.HolderLoad, isRecovering bool) ho
 	h.domain = cmp.Or(h.domain, load.Domain)
 	h.objectCount += load.ObjectCount
 	h.byteCount += load.ByteCount
+	h.restingByteCount += load.RestingByteCount
 	h.overdueCount += load.OverdueCount
 	h.unchangedOverdueCount += load.UnchangedOverdueCount
 	h.damagedCount += load.DamagedCount
@@ -66,7 +68,7 @@ func (s *Survey) getPeer(id protocol.PeerID) *Peer {
 func (s *Survey) addHolderLoads(loads map[protocol.PeerID]holderLoad) {
 	for id, load := range loads {
 		peer := s.getPeer(id)
-		peer.ObjectCount, peer.ByteCount = load.objectCount, load.byteCount
+		peer.ObjectCount, peer.ByteCount, peer.restingByteCount = load.objectCount, load.byteCount, load.restingByteCount
 		peer.OverdueCount, peer.DamagedCount, peer.LostCount = load.overdueCount, load.damagedCount, load.lostCount
 		peer.ParityCount, peer.ParityByteCount, peer.RebuiltCopyCount = load.parityCount, load.parityByteCount, load.rebuiltCount
 		if peer.deniesOverdue {

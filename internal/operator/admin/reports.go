@@ -182,6 +182,7 @@ type Peer struct {
 	reportedReplicaCount  int // Includes the removed replicas that it has not yet deleted, which still send polls.
 	isUplinkMeasured      bool
 	availableByteCount    int64
+	restingByteCount      int64 // As in protocol.HolderLoad.
 }
 
 // ReportBasis identifies the period in which a peer's report about itself was made. An evacuating

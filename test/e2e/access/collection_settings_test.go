@@ -1,14 +1,18 @@
 package access
 
 import (
+	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"custody/client"
 	"custody/internal/operator/admin"
 	"custody/internal/protocol"
 	"custody/test/e2e/harness"
+	"custody/test/testassert"
 	"custody/test/testcluster"
 )
 
@@ -45,4 +49,47 @@ func TestAHoldRefusesEveryDeleteAndOverwriteAlsoAfterTheLossOfItsGroup(t *testin
 	expectHold()
 	cluster.RunCommand("collection", "set", "letters", "hold=off").ExpectExitCode(0)
 	cluster.RunCommand("rm", name, "--profile", writer).ExpectExitCode(0)
+}
+
+func TestACollectionRotatesByItsOwnEpochUntilItsHolderIsInDanger(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, Epoch: time.Second})
+	harness.CreateCollection(t, cluster, "video")
+	cluster.RunCommand("collection", "set", "video", "epoch=24h").ExpectExitCode(0)
+	harness.SpreadOrders(cluster)
+	archive, documents := cluster.OpenClient(cluster.GetAdminProfilePath(), client.Options{}), testcluster.GenerateDocuments("video/", 8, 100)
+	harness.PutWithClient(t, archive, documents)
+	cluster.PutDocuments(testcluster.Documents{"papers/a": []byte("contents")})
+	getRecords := func() (records []client.Record) {
+		for _, name := range documents.ListNames() {
+			records = append(records, testassert.RequireValue(archive.StatRecord(t.Context(), name)))
+		}
+		return records
+	}
+	// The first hold of a store is uniform over its epoch, so a document may move once.
+	before := getRecords()
+	cluster.WaitForHandoffs(5, "papers/a")
+	for index, record := range getRecords() {
+		if record.Epoch > before[index].Epoch+1 {
+			t.Errorf("%s has moved %d times", record.Name, record.Epoch-before[index].Epoch)
+		}
+	}
+
+	holder := cluster.GetPeer(getRecords()[0].Holder)
+	harness.RunOnPeerDirectory(cluster, holder, "danger", "--wait").ExpectExitCode(0)
+	if slices.ContainsFunc(getRecords(), func(record client.Record) bool { return record.Holder == holder.ID }) {
+		t.Error("a peer in danger still holds a document")
+	}
+
+	cluster.RunCommand("collection", "set", "video", "epoch=default").ExpectExitCode(0)
+	before = getRecords()
+	cluster.WaitUntil("every document rotates again", func(context.Context) error {
+		for index, record := range getRecords() {
+			if record.Epoch < before[index].Epoch+2 {
+				return fmt.Errorf("%s is in epoch %d", record.Name, record.Epoch)
+			}
+		}
+		return nil
+	})
+	harness.ExpectWithClient(t, archive, documents)
 }

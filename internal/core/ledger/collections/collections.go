@@ -23,6 +23,7 @@ func (t *Table) GetStates() protocol.CollectionSet { return t.states }
 // SetCollections applies protocol.SetCollections. Outside a command, it is only for a snapshot, or a ledger from which a generation will start.
 func (t *Table) SetCollections(states ...protocol.Collection) *protocol.CollectionStates {
 	t.states.MergeStates(states...)
+	t.records.SetCollections(t.states)
 	reply := &protocol.CollectionStates{}
 	for _, state := range states {
 		reply.States = append(reply.States, t.states.FindRival(state))

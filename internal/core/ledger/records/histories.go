@@ -46,9 +46,16 @@ type historyIndex uint32
 // historyTable stores a history once for each batch. Replicas may differ in which equal histories they share.
 type historyTable struct {
 	slab.Slab[historyIndex, sharedHistory]
-	recent map[history]historyIndex // Allocated by the current entry or snapshot.
-	latest historyIndex
-	clock  holdClock
+	recent map[historyKey]historyIndex // Allocated by the current entry or snapshot.
+	// collections has the histories of the objects of a collection, which share none with others. A field would enlarge every history.
+	collections map[*sharedHistory]protocol.CollectionID
+	latest      historyIndex
+	clock       holdClock
+}
+
+type historyKey struct {
+	history
+	collection protocol.CollectionID
 }
 
 // holdClock gives a lower bound of each hold duration that needs no wall clock, because that of the leader
@@ -86,28 +93,36 @@ func (t *Table) ReleaseRecentHistories() {
 }
 
 // internHistory returns the index of a history equal to value. The caller must add an object to its totals.
-func (t *historyTable) internHistory(value *history) historyIndex {
+func (t *historyTable) internHistory(next *history, object protocol.ObjectID) historyIndex {
+	value := &historyKey{*next, object.GetCollection()}
 	if t.hasHistory(t.latest, value) {
 		return t.latest
 	}
 	t.latest = t.recent[*value]
 	if !t.hasHistory(t.latest, value) {
 		if t.recent == nil {
-			t.recent = map[history]historyIndex{}
+			t.recent = map[historyKey]historyIndex{}
 		}
 		t.latest = t.AllocateValue()
-		t.GetValue(t.latest).history, t.recent[*value] = *value, t.latest
+		t.GetValue(t.latest).history, t.recent[*value] = value.history, t.latest
+		if value.collection != protocol.NoCollection {
+			if t.collections == nil {
+				t.collections = map[*sharedHistory]protocol.CollectionID{}
+			}
+			t.collections[t.GetValue(t.latest)] = value.collection
+		}
 		t.GetValue(t.latest).knownSince = t.clock.elapsed
 	}
 	return t.latest
 }
 
-func (t *historyTable) hasHistory(index historyIndex, value *history) bool {
-	return index != 0 && t.GetValue(index).objectCount > 0 && t.GetValue(index).history == *value
+func (t *historyTable) hasHistory(index historyIndex, value *historyKey) bool {
+	return index != 0 && t.GetValue(index).objectCount > 0 && t.GetValue(index).history == value.history && t.collections[t.GetValue(index)] == value.collection
 }
 
 func (t *historyTable) freeIfUnused(index historyIndex) {
 	if t.GetValue(index).objectCount == 0 {
+		delete(t.collections, t.GetValue(index))
 		t.FreeValue(index)
 	}
 }

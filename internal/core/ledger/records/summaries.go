@@ -38,9 +38,9 @@ func (t *Table) hasHistory(matches func(*sharedHistory) bool) bool {
 }
 
 // HasCustody reports whether the custody of any object satisfies matches.
-func (t *Table) HasCustody(matches func(holder protocol.PeerID, heldSince protocol.Timestamp, kind protocol.ObjectKind) bool) bool {
+func (t *Table) HasCustody(matches func(holder protocol.PeerID, heldSince protocol.Timestamp, class protocol.BatchClass) bool) bool {
 	for shared, kind := range t.iterateHistories {
-		if matches(shared.getHolder(), shared.heldSince, kind) {
+		if matches(shared.getHolder(), shared.heldSince, protocol.BatchClass{Kind: kind, Collection: t.histories[kind].collections[shared]}) {
 			return true
 		}
 	}
@@ -99,13 +99,18 @@ func (t *Table) HasUnrecoveredRecord(holder protocol.PeerID) bool {
 }
 
 // Summarize returns the fields of a GroupStatus that describe records.
-// An object is overdue once it has had one holder for longer than maxHoldDuration.
+// An object is overdue once it has had one holder for longer than maxHoldDuration, which is the archive's epoch and protocol.GracePeriod.
+// A hold counts less by the time by which the epoch of its collection exceeds that epoch.
 func (t *Table) Summarize(includesHolders bool, now protocol.Timestamp, maxHoldDuration time.Duration) *protocol.GroupStatus {
 	status := &protocol.GroupStatus{NamelessCount: int64(t.GetNamelessCount())}
 	holderIndexes := map[protocol.PeerID]int{}
 	var total protocol.HolderLoad
 	for shared, kind := range t.iterateHistories {
 		heldSince := min(shared.heldSince, now-protocol.Timestamp(t.histories[kind].measureHold(shared).Milliseconds()))
+		collection := t.histories[kind].collections[shared]
+		if extension := t.collections.getEpochExtension(collection, maxHoldDuration-protocol.GracePeriod); extension > 0 {
+			heldSince = min(heldSince+protocol.Timestamp(extension.Milliseconds()), now)
+		}
 		isOverdue := now.Sub(heldSince) > maxHoldDuration
 		addHistoryLoad(&total, shared, kind, isOverdue)
 		if kind == protocol.KindDocument && (status.OldestHeldSince == 0 || heldSince < status.OldestHeldSince) {
@@ -120,6 +125,7 @@ func (t *Table) Summarize(includesHolders bool, now protocol.Timestamp, maxHoldD
 			holderIndexes[shared.getHolder()], status.Holders = index, append(status.Holders, protocol.HolderLoad{Holder: shared.getHolder()})
 		}
 		addHistoryLoad(&status.Holders[index], shared, kind, isOverdue)
+		status.Holders[index].RestingByteCount += t.collections.getRestingPart(collection, maxHoldDuration-protocol.GracePeriod, shared.byteCount)
 	}
 	status.ObjectCount, status.ByteCount = total.ObjectCount, total.ByteCount
 	status.OverdueCount, status.DamagedCount = total.OverdueCount, total.DamagedCount

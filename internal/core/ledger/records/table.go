@@ -64,6 +64,7 @@ type Table struct {
 	parityCount      int
 	parityByteCount  int64
 	chunkCount       int
+	collections      collectionTotals
 	chunkByteCount   int64
 	unrecoveredCount int64 // Of documents and chunks.
 
@@ -186,6 +187,7 @@ func (t *Table) addToTotals(source *Object, sign int32) {
 	if source.Damage != protocol.CodeOK {
 		shared.damagedCount += sign
 	}
+	t.collections.addBytes(source.Label.Object.GetCollection(), size)
 	if source.Label.Object.IsChunk() {
 		t.chunkCount += int(sign)
 		t.chunkByteCount += size
@@ -205,7 +207,7 @@ func (t *Table) InsertObject(record protocol.Record) *Object {
 	inserted, kind := t.objects.GetValue(entry.object), record.Label.Object.GetRotationKind()
 	*inserted = Object{
 		Label: record.Label, Epoch: record.Epoch, Damage: record.Damage, kind: kind,
-		history: t.histories[kind].internHistory(&history{epochs: record.History, heldSince: record.HeldSince}),
+		history: t.histories[kind].internHistory(&history{epochs: record.History, heldSince: record.HeldSince}, record.Label.Object),
 	}
 	t.addToTotals(inserted, 1)
 	t.addDetails(entry.object, record.Name, record.Attributes)
@@ -233,7 +235,7 @@ func (t *Table) BeginEpoch(target *Object, label protocol.Label, epoch uint64, c
 	}
 	histories, previous, next := &t.histories[target.kind], target.history, t.getHistory(target).addEpoch(commit)
 	t.addToTotals(target, -1)
-	target.history, target.Label, target.Epoch, target.Damage = histories.internHistory(&next), label, epoch, protocol.CodeOK
+	target.history, target.Label, target.Epoch, target.Damage = histories.internHistory(&next, label.Object), label, epoch, protocol.CodeOK
 	t.addToTotals(target, 1)
 	if replaced, current := histories.GetValue(previous), t.getHistory(target); replaced.getHolder() == commit.Holder {
 		current.knownSince = min(current.knownSince, replaced.knownSince)
@@ -252,7 +254,7 @@ func (t *Table) ReplaceCopy(target *Object, record protocol.Record) {
 	histories, previous := &t.histories[target.kind], target.history
 	t.addToTotals(target, -1)
 	target.Label, target.Epoch, target.Damage = record.Label, record.Epoch, record.Damage
-	target.history = histories.internHistory(&history{epochs: record.History, heldSince: record.HeldSince})
+	target.history = histories.internHistory(&history{epochs: record.History, heldSince: record.HeldSince}, record.Label.Object)
 	t.addToTotals(target, 1)
 	histories.freeIfUnused(previous)
 	t.SetDetails(target, record.Name, record.Attributes)
