@@ -88,9 +88,14 @@ func authorizeScope(caller Caller, message Message) *Error {
 	}
 	var denial *Error
 	checkObject := func(id ObjectID) {
-		// Parity and a MemberAlias belong to no collection. A client gets their bytes only by a grant, which checks the stripe.
-		if denial == nil && !scope.HasObject(id) && !id.IsParity() && !id.IsMemberAlias() {
+		if denial == nil && !scope.HasObject(id) {
 			denial = NewError(CodeDenied, "object %s is outside the scope of credential %s: 'custody collection list' shows its collections", id, caller.ID)
+		}
+	}
+	checkShard := func(id ObjectID) {
+		// Parity and a MemberAlias belong to no collection. A client gets their bytes only by a grant, which checks the stripe.
+		if !id.IsParity() && !id.IsMemberAlias() {
+			checkObject(id)
 		}
 	}
 	checkRead := func(ids ...ObjectID) {
@@ -126,7 +131,7 @@ func authorizeScope(caller Caller, message Message) *Error {
 	case *AwaitProtection:
 		visitObjects(request.Versions, getCopyObject, checkObject)
 	case *VerifyCopies:
-		visitObjects(request.Copies, getCopyObject, checkObject)
+		visitObjects(request.Copies, getCopyObject, checkShard)
 	case *ListRecords, *GatherRecords, *GetEvents: // Their replies have only the scope.
 		checkRead()
 	case *GetStripes:
@@ -137,7 +142,7 @@ func authorizeScope(caller Caller, message Message) *Error {
 		checkRead(request.Objects...)
 	case *ColumnRequest:
 		checkRead()
-		visitObjects(request.Columns, func(column ColumnRef) ObjectID { return column.Object }, checkObject)
+		visitObjects(request.Columns, func(column ColumnRef) ObjectID { return column.Object }, checkShard)
 	default:
 		if caller.Collections != "" {
 			return NewError(CodeDenied, "credential %s is restricted to its collections, and %s concerns the whole archive", caller.ID, GetMessageName(message))

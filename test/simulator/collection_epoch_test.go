@@ -13,6 +13,7 @@ func TestEachObjectRotatesAndIsJudgedByItsOwnEpoch(t *testing.T) {
 	const slowEpochCount, roundCount = 10, 2
 	size := repairShape
 	size.peerCount, size.objectCount, size.epoch = 24, 32, time.Minute
+	size.unusedGroupCount = 63
 	runScript(t, size, func(c *cluster) {
 		state := protocol.Collection{ID: 7, Name: protocol.SealedName{}.AppendSegment([]byte("video")), Revision: 1, Epoch: slowEpochCount * c.epoch}
 		slow := c.objects[:len(c.objects)/2]

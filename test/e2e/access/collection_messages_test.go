@@ -179,6 +179,7 @@ func TestParityRevealsNothingOutsideTheScope(t *testing.T) {
 	profilePath := harness.InviteToCollections(t, c.Cluster, protocol.RoleReader, "letters").Path
 	reader, outsider := c.loadProfileCaller(profilePath), c.loadProfileCaller(harness.InviteToCollections(t, c.Cluster, protocol.RoleReader, "empty").Path)
 
+	writer := c.loadProfileCaller(harness.InviteToCollections(t, c.Cluster, protocol.RoleWriter, "letters").Path)
 	isAlias := func(shard protocol.ShardLocation) bool { return shard.Label.Object.IsMemberAlias() }
 	var stripe protocol.StripeLayout
 	var member int
@@ -202,7 +203,8 @@ func TestParityRevealsNothingOutsideTheScope(t *testing.T) {
 			outsider.expectCode(c.GetPeer(shard.Holder), dataPath, request, protocol.CodeDenied)
 		}
 		if isAlias(shard) {
-			reader.expectCode(c.GetPeer(shard.Holder), dataPath, &protocol.ReadRequest{Object: shard.Label.Object, Length: -1}, protocol.CodeNotFound)
+			reader.expectCode(c.GetPeer(shard.Holder), dataPath, &protocol.ReadRequest{Object: shard.Label.Object, Length: -1}, protocol.CodeDenied)
+			writer.expectCode(c.witnesses[0], groupPath, nameObject(&protocol.PrepareStore{}, shard.Label.Object), protocol.CodeDenied)
 		}
 	}
 

@@ -125,13 +125,17 @@ func TestTheDepositorOfACollectionAddsDocumentsAndReadsNone(t *testing.T) {
 	}
 	gateway := harness.StartGateway(t, depositor)
 	gateway.StoreObject(t, "/letters/c", "third")
+	upload := gateway.CreateUpload("/letters/d")
+	etag := gateway.StoreObject(t, upload+"&partNumber=1", "fourth").Header.Get("ETag")
+	completion := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag + "</ETag></Part></CompleteMultipartUpload>"
+	gateway.SendRequest("POST", upload, completion).ExpectResult(t, http.StatusOK, "")
 	gateway.SendRequest("GET", "/letters/c", "").ExpectResult(t, http.StatusForbidden, "AccessDenied")
 	if text := testassert.RequireValue(os.ReadFile(depositor)); strings.Contains(string(text), "sealing_key =") || strings.Count(string(text), "private_key") != 1 {
 		t.Error("the depositor's profile has the archive's key, or a private key beside that of its certificate")
 	}
 	exported := t.TempDir()
 	cluster.RunCommand("export", "letters/", exported, "--profile", harness.InviteToCollections(t, cluster, protocol.RoleReader, "letters").Path).ExpectExitCode(0)
-	files["c"] = []byte("third")
+	files["c"], files["d"] = []byte("third"), []byte("fourth")
 	harness.ExpectFileTree(t, exported, files)
 }
 
