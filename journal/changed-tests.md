@@ -391,3 +391,11 @@ A reader who wrote none of them judged the last three rows.
 | `TestGroupNamesWhatKeepsItFromProtecting` | With five holders it expected "not protected". Now the wait and the status must both agree with the shards that the test counts. | That second rule is gone. |
 | The dashboard's browser tests and `TestAccess`; the two tests of an evacuation's outlook | Their helpers moved to `test/e2e/browser` and `webpage`, and the outlook with its tests to `peer/volunteer`. | No assertion changed. |
 | `holder/admission_test.go`, `held_copy_test.go`; three mutations | `load` has a further field, and `batch.getKind` is gone. The mutations of the stripe hint, the commit's precondition and the parity epoch follow the code. | As strict |
+
+## S3 listings got a cursor each
+
+| Test of `gateway/listing` | Change | Finding |
+|---|---|---|
+| `TestPagesFollowByteOrderAndGatherOnce` | Now `…AndReadEachKeyOnce`: one gather for each level, and no key twice. | The same keys and order. A recursive listing has two levels here by design. |
+| `TestSlowOlderGatherNeverServesANewerListing` | Replaced by `TestOlderCursorNeverServesANewerListing`. | The same promise. The shared snapshot that it injected no longer exists. |
+| `TestListingContinuesAfterItsSnapshotExpires` | Renamed, and passes the cursor's ID. | No assertion changed. |
