@@ -135,12 +135,20 @@ func TestReaderBrowsesSearchesAndViews(t *testing.T) {
 	visitRoute(page, "document", "letters/interview.mp4")
 	page.WaitForExpression(`document.querySelector("video")?.duration === 60`)
 	browser.Evaluate[int](page, `document.querySelector("video").currentTime = 50`)
-	page.WaitForColor("the blue second half of the video", 0, 0, 255)
+	// After so early a seek, Chromium sometimes leaves the first frame on the screen, so this reads the decoded frame.
+	page.WaitForExpression(`(() => {
+		const [video, canvas] = [document.querySelector("video"), document.createElement("canvas").getContext("2d")];
+		canvas.drawImage(video, 0, 0);
+		const [red, green, blue] = canvas.getImageData(5, 5, 1, 1).data;
+		return video.checkVisibility() && !video.seeking && red < 40 && green < 40 && blue > 215;
+	})()`)
 	page.SaveScreenshot("reading-video-phone")
 
 	videoURL := browser.Evaluate[string](page, `document.querySelector("video").src`)
-	page.PressByKeyboard("#sign-out")
-	page.WaitForExpression(`document.querySelector("#sign-in").checkVisibility() && !document.body.textContent.includes("interview") && !location.hash`)
+	secondTab := page.OpenTab(gateway.Endpoint)
+	waitForRows(secondTab, "letters/", "scans/")
+	secondTab.PressByKeyboard("#sign-out")
+	page.WaitForExpression(`!document.querySelector("#sign-in").hidden && !document.body.textContent.includes("interview") && !location.hash`)
 	harness.ReadResponse(http.Get(videoURL)).ExpectResult(t, http.StatusForbidden, "") //nolint:bodyclose // ReadResponse closes it.
 	gateway.SendRequest(http.MethodGet, "/letters/new.txt", "").ExpectBody(t, "new")
 	var log string

@@ -8,6 +8,7 @@ import { getToken, removeToken, shareToken, storeToken } from "./shared/session.
 import { showStatus } from "./status.js";
 
 let navigation = new AbortController();
+const signOuts = new BroadcastChannel("sign-out");
 
 const describeError = (error) => (error instanceof RequestError ? formatSentence(error.message) : "The gateway does not answer.");
 
@@ -54,6 +55,12 @@ function endSession(message) {
   showRoute();
 }
 
+// signOut also drops the route, which an expired session keeps for the next sign-in.
+function signOut(message) {
+  history.replaceState(null, "", location.pathname);
+  endSession(message);
+}
+
 getElement("sign-in").addEventListener("submit", async (event) => {
   event.preventDefault();
   const body = new URLSearchParams([...new FormData(event.target)].map(([name, value]) => [name, value.trim()]));
@@ -65,11 +72,12 @@ getElement("sign-in").addEventListener("submit", async (event) => {
 });
 
 getElement("sign-out").addEventListener("click", async () => {
-  const describeFailure = (error) => (error.status === unauthorizedStatus ? "" : "The gateway has not confirmed the sign-out, so other tabs may still be signed in.");
+  const describeFailure = (error) => (error.status === unauthorizedStatus ? "" : "The gateway has not confirmed the sign-out, so links to documents may still work.");
   const message = await sendRequest("sign-out", { method: "POST", token: getToken() }).then(() => "", describeFailure);
-  history.replaceState(null, "", location.pathname);
-  endSession(message);
+  signOuts.postMessage(message);
+  signOut(message);
 });
+signOuts.onmessage = ({ data: message }) => signOut(message);
 
 getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
