@@ -399,3 +399,4 @@ A reader who wrote none of them judged the last three rows.
 | `TestPagesFollowByteOrderAndGatherOnce` | Now `…AndReadEachKeyOnce`: one gather for each level, and no key twice. | The same keys and order. A recursive listing has two levels here by design. |
 | `TestSlowOlderGatherNeverServesANewerListing` | Replaced by `TestOlderCursorNeverServesANewerListing`. | The same promise. The shared snapshot that it injected no longer exists. |
 | `TestListingContinuesAfterItsSnapshotExpires` | Renamed, and passes the cursor's ID. | No assertion changed. |
+| `TestReaderBrowsesSearchesAndViews`, new | It failed once, waiting for the frame after a seek in a screenshot. In 1 of 80 repetitions under load, Chromium had decoded that frame and still showed the first. The test now reads the decoded frame through a canvas. | As strict about the bytes. Nobody else has checked it. |
