@@ -38,7 +38,7 @@ func (t *Table) IsRemovable(s *Stripe) bool {
 
 // IsSurplusRow reports whether RemoveParity may end the parity object of slot, because an available member fills that slot and stays.
 func (t *Table) IsSurplusRow(s *Stripe, slot protocol.Slot) bool {
-	staying := t.getStayingMembers(s)
+	staying := s.getStayingMembers(t)
 	return (staying & s.Rows).HasSlot(slot) && (!s.AvailableRows.HasSlot(slot) || s.countSpares(staying) > MinSpareCount)
 }
 
@@ -72,7 +72,7 @@ func (t *Table) ReleaseParity(holder protocol.PeerID, command *protocol.ReleaseP
 }
 
 // getStayingMembers returns the available members without a pending overwrite, whose commit nothing refuses.
-func (t *Table) getStayingMembers(s *Stripe) (staying protocol.SlotSet) {
+func (s *Stripe) getStayingMembers(t *Table) (staying protocol.SlotSet) {
 	for slot := range s.AvailableMembers.IterateSlots() {
 		if !t.ledger.Transfers.HasPendingStore(t.GetMember(s, slot).Label.Object) {
 			staying.AddSlot(slot)
@@ -117,7 +117,7 @@ func (t *Table) ListBlockedWrites(objects ...protocol.ObjectID) (indexes []int) 
 func (t *Table) blockWrite(document *records.Object, written map[*Stripe]protocol.SlotSet) (isBlocked bool) {
 	slot := document.Label.Object.GetSlot()
 	for s := range t.IterateStripesOf(document) {
-		if t.isEndangered(s, slot, written[s]) {
+		if s.isEndangered(t, slot, written[s]) {
 			if t.blockedSlots == nil {
 				t.blockedSlots = map[protocol.StripeID]protocol.SlotSet{}
 			}
@@ -134,8 +134,8 @@ func (t *Table) blockWrite(document *records.Object, written map[*Stripe]protoco
 }
 
 // isEndangered reports whether the member in slot is a spare, and the end of all members in written would leave too little margin to one that relies on the stripe.
-func (t *Table) isEndangered(s *Stripe, slot protocol.Slot, written protocol.SlotSet) bool {
-	staying := t.getStayingMembers(s)
+func (s *Stripe) isEndangered(t *Table, slot protocol.Slot, written protocol.SlotSet) bool {
+	staying := s.getStayingMembers(t)
 	if !s.IsEstablished || s.IsLost() || !staying.HasSlot(slot) {
 		return false
 	}
@@ -182,7 +182,7 @@ func (t *Table) HasEstablishedStripe(document *records.Object) bool {
 // SurvivesAnyHolder reports whether a document is protected. Every report of that follows this one rule.
 func (t *Table) SurvivesAnyHolder(document *records.Object) bool {
 	for s := range t.IterateStripesOf(document) {
-		if t.isProtecting(s) {
+		if s.isProtecting(t) {
 			return true
 		}
 	}
@@ -190,7 +190,7 @@ func (t *Table) SurvivesAnyHolder(document *records.Object) bool {
 }
 
 // isProtecting reports whether a stripe is established, and decodes without its lost shards and any one holder. A holder that is only away still counts.
-func (t *Table) isProtecting(s *Stripe) bool {
+func (s *Stripe) isProtecting(t *Table) bool {
 	if !s.IsEstablished {
 		return false
 	}

@@ -74,7 +74,7 @@ func takeCensus(t *Table, excluded Exclusion) *census {
 	var newest spread
 	for s := range t.IterateStripes(0) {
 		c.measureStripe(&newest, s)
-		isProtecting := s.IsEstablished && (newest.survivesAnyHolder() || t.isProtecting(s)) // The available shards usually suffice, which saves a second measurement.
+		isProtecting := s.IsEstablished && (newest.survivesAnyHolder() || s.isProtecting(t)) // The available shards usually suffice, which saves a second measurement.
 		for slot := range s.Members.IterateSlots() {
 			if c.copies[s.getColumn(slot).member].Stripe == s.index {
 				c.countMember(t, s, slot, &newest)
