@@ -59,6 +59,10 @@ func (r *Reactor) recordLatency(source latencySource, sample time.Duration) {
 	others := slices.DeleteFunc(r.peerLatencies, func(known peerLatency) bool {
 		if known.latencySource == source && now < known.expiresAt {
 			average = known.average
+			// Each sample renews the lifetime, so rare ones would otherwise keep the effect of one long pause for many minutes.
+			if age := now + latencyLifetime - known.expiresAt; average > max(sample, nominalLatency) {
+				average = sample + (average-sample)>>(age/recentPeriod)
+			}
 		}
 		return known.latencySource == source || now >= known.expiresAt
 	})
