@@ -41,7 +41,7 @@ type pendingCall struct {
 // isLatencyMeasured excludes a ping, which costs its receiver nothing and would hide congestion, and the requests that wait for other peers.
 func isLatencyMeasured(request protocol.Message) bool {
 	switch request := request.(type) {
-	case *protocol.Ping, *protocol.GatherRecords, *protocol.GatherPeerStatuses, *protocol.DelegatedRequest:
+	case *protocol.Ping, *protocol.ProbePeer, *protocol.GatherRecords, *protocol.GatherPeerStatuses, *protocol.DelegatedRequest:
 		return false
 	case *protocol.GetView:
 		return !request.ConfirmsLease
