@@ -19,7 +19,9 @@ func (c *cluster) splitOffHolders() (report, removeCut func()) {
 	c.RunFor(30 * time.Second) // The leader reviews its holders.
 	c.passMessages()
 	c.suppressAbsenceReports()
-	holders := c.listHosts(func(h *host) bool { return c.hasRecordOf(h, protocol.KindDocument) || c.hasRecordOf(h, protocol.KindParity) })
+	holders := c.listHosts(func(h *host) bool {
+		return c.hasRecordOf(h, protocol.KindDocument) || c.hasRecordOf(h, protocol.KindParity)
+	})
 	minority, message := holders[:cutOffHolderCount], &protocol.ReportSources{}
 	for _, h := range minority {
 		message.FailedHolders = append(message.FailedHolders, h.record.ID)
