@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"custody/internal/core/operation"
-	"custody/internal/protocol"
 )
 
 const (
@@ -81,7 +80,7 @@ func (b *BulkWriter) Put(name string, body io.Reader, options PutOptions, done f
 
 // sealDocument acquires the capacity for a document before its temporary file grows, and for a small one afterwards.
 func (b *BulkWriter) sealDocument(name string, body io.Reader, options *PutOptions) (object *sealedObject, weight int64, err error) {
-	if err := checkName(name); err != nil {
+	if err := b.client.checkAccess(name); err != nil {
 		return nil, 0, err
 	}
 	largeWeight := min(estimateSize(body), maxDocumentWeight)
@@ -137,22 +136,28 @@ func (r *thresholdReader) Read(buffer []byte) (int, error) {
 
 // FlushGroup starts to store the pending documents of a group. Call it after the last Put for that group.
 func (b *BulkWriter) FlushGroup(group GroupID) {
-	for class := range protocol.Slot(protocol.SlotCount) {
-		b.mutex.Lock()
-		ready := b.takeBatch(operation.BatchKey{Group: group, Class: class})
-		b.mutex.Unlock()
-		if ready != nil {
-			b.startTransfer(ready)
+	b.flushBatches(func(key operation.BatchKey) bool { return key.Group == group })
+}
+
+// flushBatches selects among the pending keys, so that it cannot overlook one that it does not expect.
+func (b *BulkWriter) flushBatches(isSelected func(operation.BatchKey) bool) {
+	var ready []*bulkBatch
+	b.mutex.Lock()
+	for key := range b.pending {
+		if isSelected(key) {
+			ready = append(ready, b.takeBatch(key))
 		}
+	}
+	b.mutex.Unlock()
+	for _, batch := range ready {
+		b.startTransfer(batch)
 	}
 }
 
 // Flush stores all pending documents, and returns when every callback has returned.
 // It must not run concurrently with Put or FlushGroup. The writer remains usable.
 func (b *BulkWriter) Flush() {
-	for group := range GroupID(b.client.groupCount) {
-		b.FlushGroup(group)
-	}
+	b.flushBatches(func(operation.BatchKey) bool { return true })
 	b.transfers.Wait()
 }
 
