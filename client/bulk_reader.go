@@ -222,28 +222,34 @@ func (b *BulkReader) fetchPrefixes(holder PeerID, reads []*bulkRead, markReply f
 }
 
 // refuseStrandedReads confirms in one majority round which documents are on a holder that answers no ping, and are neither striped nor known to be lost.
+// If that round shows a dead link, it refuses the reads too: each further step would take another timeout before the caller can stop.
 func (b *BulkReader) refuseStrandedReads(holder PeerID, reads []*bulkRead) {
 	c, first := b.client, reads[0].object
 	cause := c.checkPresence(b.ctx, holder, first.id)
-	if GetCode(cause) != CodeUnreachable || b.checker.findHolderDamage(&Record{Holder: holder, Group: first.group}) != CodeOK {
+	if GetCode(cause) != CodeUnreachable {
 		return
 	}
+	type confirmation struct {
+		read       *bulkRead
+		isStranded bool
+		err        error
+	}
 	_, _, router := c.session.GetCore()
-	stranded := make(chan *bulkRead, len(reads)) // Has nil for each other read.
+	confirmations := make(chan confirmation, len(reads))
 	c.session.RunEvent(func() {
 		for _, read := range reads {
 			router.ConfirmLocation(read.object.id, c.options.Timeout, func(location protocol.Location, err error) {
-				if err == nil && location.Holder == holder && location.Damage == CodeOK && !location.IsStriped {
-					stranded <- read
-				} else {
-					stranded <- nil
-				}
+				confirmations <- confirmation{read, err == nil && location.Holder == holder && location.Damage == CodeOK && !location.IsStriped, err}
 			})
 		}
 	})
+	isRevoked := sync.OnceValue(func() bool { return b.checker.findHolderDamage(&Record{Holder: holder, Group: first.group}) != CodeOK })
 	for range reads {
-		if read, _ := awaitValue(b.ctx, c, stranded); read != nil { // A read that is repeated alone reports the error.
-			read.prefetched.refusal = classifyError(CodeHolderUnreachable, cause, "holder %s is unreachable", holder)
+		switch result, _ := awaitValue(b.ctx, c, confirmations); { // A read that is repeated alone reports the error.
+		case result.err != nil && c.CheckLink(result.err) != nil:
+			result.read.prefetched.refusal = result.err
+		case result.isStranded && !isRevoked():
+			result.read.prefetched.refusal = classifyError(CodeHolderUnreachable, cause, "holder %s is unreachable", holder)
 		}
 	}
 }
@@ -265,7 +271,7 @@ func (b *BulkReader) consumeReads() {
 // openRead tells a lost document from a stranded one, unless its batch has done that.
 func (b *BulkReader) openRead(read *bulkRead) (*Reader, error) {
 	reader, err := b.client.openDocument(b.ctx, read.object, GetOptions{}, read.prefetched)
-	if GetCode(err) == CodeHolderUnreachable && read.prefetched.refusal == nil {
+	if GetCode(err) == CodeHolderUnreachable && read.prefetched.refusal == nil && b.client.CheckLink(err) == nil {
 		if loss := b.client.FindLoss(b.ctx, read.object.name); loss != nil {
 			return nil, loss
 		}

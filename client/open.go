@@ -25,7 +25,7 @@ const wholeObjectLength = protocol.MaxObjectSize
 type prefetchResult struct {
 	version Version // Zero unless the batch has supplied prefix.
 	prefix  []byte  // The first sealed bytes of version.
-	refusal error   // Nil unless the document is on an absent holder, and in no stripe.
+	refusal error   // Nil unless the document is on an absent holder and in no stripe, or the link is dead.
 }
 
 func (p prefetchResult) isEmpty() bool { return p.version == 0 && p.refusal == nil }

@@ -37,6 +37,9 @@ With parity and these 400 peers, `ls` at 256 kbit/s took 1.0 s and 58 kB.
 **Faults.** Eight clients stored, deleted and listed for 100 s among 24 peers and 64 groups with a 3 s epoch, while up to 7 peers at a time were paused.
 Of 306 listings, 249 were complete and 57 exited with 4. None had a deleted or repeated name, and no complete one lacked an acknowledged name.
 
+**A faster listing exposed an older fault.** `TestVerifyStopsAtADeadLinkAndBlamesNoDocument` cuts the link after 200 listed documents, which now falls among the reads instead of the listing.
+There a bulk read spent three timeouts of 4 s in series, and `verify` stopped after 17.8 s. It now refuses at the first that shows a dead link: 6.0 to 9.8 s in five runs. The test is unchanged.
+
 ## What remains
 
 - A listing with a fifth of the holders away asks a fifth of its non-empty groups directly, and the holders of their shards.
