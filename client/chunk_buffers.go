@@ -8,12 +8,14 @@ import (
 )
 
 const (
-	// maxActiveChunkCount bounds the chunks that one stream moves at a time. Each has another holder, so their uplinks add up.
-	maxActiveChunkCount = 8
-	// maxFetchedChunkCount bounds the read-ahead. It exceeds maxActiveChunkCount, so that one slow holder leaves no other idle.
+	// maxSentChunkCount and maxReadChunkCount bound the chunks that one stream moves at a time. Most have different
+	// holders, whose uplinks add up. A home's downlink is the faster direction. journal/large-documents.md has the rates.
+	maxSentChunkCount = 8
+	maxReadChunkCount = 12
+	// maxFetchedChunkCount bounds the read-ahead. It exceeds maxReadChunkCount, so that one slow holder leaves no other idle.
 	maxFetchedChunkCount = 16
 	// maxSharedBufferCount bounds the buffers that all streams of the process have beyond their first, at 4 MiB each.
-	maxSharedBufferCount = 20
+	maxSharedBufferCount = 16
 )
 
 var (

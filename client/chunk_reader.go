@@ -221,7 +221,7 @@ func (r *chunkReader) startFetches() {
 func (r *chunkReader) queueFetch(runFetch func()) {
 	if r.queue == nil {
 		queue := make(chan func(), maxFetchedChunkCount)
-		for range min(maxActiveChunkCount, len(r.spans)-1) {
+		for range min(maxReadChunkCount, len(r.spans)-1) {
 			go func() {
 				for runFetch := range queue {
 					runFetch()
@@ -251,7 +251,7 @@ func (r *chunkReader) verifySpans() error {
 	failures := make([]error, len(r.spans))
 	for deadline := time.Now().Add(r.client.options.Timeout); ; {
 		var isIncomplete, hasProgressed atomic.Bool
-		concurrency.VisitIndexes(context.WithoutCancel(r.ctx), len(r.spans), maxActiveChunkCount, func(index int) {
+		concurrency.VisitIndexes(context.WithoutCancel(r.ctx), len(r.spans), maxReadChunkCount, func(index int) {
 			span := r.spans[index]
 			if span.Length == 0 || failures[index] != nil && (!mayPass(failures[index]) || time.Now().After(deadline)) {
 				return

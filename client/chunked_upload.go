@@ -165,7 +165,7 @@ func (u *chunkedUpload) closeUpload(isPublished bool, err error) {
 // storeChunks reads source to its end, and returns at least one chunk. onSent, unless nil, is that of PutOptions.
 func (u *chunkedUpload) storeChunks(ctx context.Context, source io.Reader, onSent func(int64)) ([]sealing.ManifestEntry, error) {
 	workers, workerContext := errgroup.WithContext(ctx)
-	quota, progress := newBufferQuota(maxActiveChunkCount), &uploadProgress{report: onSent}
+	quota, progress := newBufferQuota(maxSentChunkCount), &uploadProgress{report: onSent}
 	source = &contextReader{workerContext, source}
 	var entries []*sealing.ManifestEntry
 	var readErr error
