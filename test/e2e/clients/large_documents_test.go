@@ -236,7 +236,9 @@ func TestInterruptedDownloadResumes(t *testing.T) {
 func TestLargeDocumentSurvivesHoldersByParity(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, harness.GetParityOptions())
+	neighbours := testcluster.GenerateDocuments("scans", 4, 100_000) // They are likely to share stripes with the chunks, which then wait for a fill.
 	contents := storeInParts(t, cluster.Client, slices.Repeat([]int64{100_000}, 12)...)
+	cluster.PutDocuments(neighbours)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	testassert.RequireNoError(t, cluster.Client.AwaitProtection(ctx, cluster.StatDocument(videoName).Info))
@@ -252,4 +254,24 @@ func TestLargeDocumentSurvivesHoldersByParity(t *testing.T) {
 	}
 	cluster.RunCommand("rm", videoName).ExpectExitCode(0)
 	harness.WaitForChunkCount(cluster, 0)
+}
+
+func TestLargeDocumentOfACollectionUsesItsKeys(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	harness.CreateCollection(t, cluster, "films")
+	openClient := func(role protocol.Role) *client.Client {
+		return cluster.OpenClient(harness.InviteToCollections(t, cluster, role, "films").Path, client.Options{})
+	}
+	depositor, contents := openClient(protocol.RoleDepositor), harness.GenerateSeededBytes(1, chunkSize+1)
+	for range 2 { // The second store finds its contents in place.
+		testassert.RequireValue(putChunked(t.Context(), depositor, bytes.NewReader(contents), client.PutOptions{}))
+	}
+	_, err := putChunked(t.Context(), depositor, bytes.NewReader(contents[1:]), client.PutOptions{})
+	expectClientError(t, err, client.ErrDenied)
+	expectContents(t, openClient(protocol.RoleReader), videoName, client.GetOptions{}, contents)
+	for _, chunk := range harness.WaitForChunkCount(cluster, 2) {
+		_, err := cluster.Client.ReadHeader(t.Context(), chunk.Label.Object)
+		expectClientError(t, err, client.ErrDenied)
+	}
 }
