@@ -242,9 +242,11 @@ func (u *chunkedUpload) storeChunk(ctx context.Context, buffer *sealing.ChunkBuf
 			u.storedCount.Add(1)
 			return nil
 		case code == CodePreconditionFailed: // An earlier attempt of the upload has committed that index late.
-		case ctx.Err() == nil && u.storedCount.Load() > storedCount && code != CodeMissing && (code == CodeOutcomeUnknown || errors.Is(getErrorClass(err), ErrRefused)):
+		case ctx.Err() != nil:
+			return newCancellationError(ctx.Err())
+		case u.storedCount.Load() > storedCount && code != CodeMissing && (code == CodeOutcomeUnknown || errors.Is(getErrorClass(err), ErrRefused)):
 		case code == CodeOutcomeUnknown: // That of the document is known.
-			return protocol.NewError(CodeUnreachable, "a chunk was not confirmed, so the document is unchanged: %v", err)
+			return protocol.NewError(CodeUnreachable, "the group has not confirmed a chunk within %s, so the document is unchanged", c.options.Timeout)
 		default:
 			return err
 		}
