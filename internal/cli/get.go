@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -29,8 +31,27 @@ With stdout and --json, the report goes to stderr.`,
 		},
 	}
 	command.Flags().Func("via-peer", "ask only the peer with this `ID`, which must be the holder", newPeerIDParser(&options.ViaPeer))
+	command.Flags().Func("range", "read only the bytes `FIRST-LAST`, counted from 0; without LAST, to the end", func(text string) (err error) {
+		options.Offset, options.Length, err = parseByteRange(text)
+		return err
+	})
 	command.Flags().BoolVar(&options.NoWait, "no-wait", false, "refuse within a second if the holder or most witnesses are known to be away")
 	return command
+}
+
+// parseByteRange returns the Offset and Length of client.GetOptions.
+func parseByteRange(text string) (offset, length int64, err error) {
+	firstText, lastText, hasDash := strings.Cut(text, "-")
+	first, firstErr := strconv.ParseUint(firstText, 10, 62)
+	last, lastErr := strconv.ParseUint(lastText, 10, 62)
+	switch {
+	case hasDash && firstErr == nil && lastText == "":
+		return int64(first), 0, nil
+	case firstErr == nil && lastErr == nil && first <= last:
+		return int64(first), int64(last - first + 1), nil
+	default:
+		return 0, 0, newUsageError("expected FIRST-LAST or FIRST-, in bytes and in ascending order, such as 0-1023")
+	}
 }
 
 // runGet locates the document while it is still connecting.
@@ -85,7 +106,11 @@ func runGetToFile(ctx context.Context, app *application, archive *client.Client,
 		return err
 	}
 	if !app.isJSON {
-		app.printNotice("Wrote version %d of %s (%s) to %s.", info.Version, info.Name, units.Size(info.Size), path)
+		subject := "version"
+		if options.Offset+options.Length > 0 {
+			subject = "a range of version"
+		}
+		app.printNotice("Wrote %s %d of %s (%s) to %s.", subject, info.Version, info.Name, units.Size(info.Size), path)
 	} else if err := app.printObject(newVersionReport(info)); err != nil { // A failure would claim that FILE is unchanged.
 		app.printNotice("warning: %s was written, but its report was not: %v", path, err)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"custody/client"
 	"custody/internal/base/fsutil"
+	"custody/internal/protocol"
 )
 
 const (
@@ -27,12 +28,18 @@ type DownloadOptions struct {
 	Name    string
 	ViaPeer client.PeerID
 	NoWait  bool
+	// Offset and Length are those of client.GetOptions. Offset must not be negative.
+	Offset, Length int64
 	// OpenTimeout limits the wait for the reader of a FIFO.
 	OpenTimeout time.Duration
 	// OnProgress, if not nil, receives the number of bytes read and the size of the document.
 	OnProgress func(byteCount, size int64)
 	// OnWarning receives what the file system has not done, without a failure.
 	OnWarning func(message string)
+}
+
+func (o DownloadOptions) getReadOptions() client.GetOptions {
+	return client.GetOptions{ViaPeer: o.ViaPeer, NoWait: o.NoWait, Offset: o.Offset, Length: o.Length}
 }
 
 // DownloadFile durably replaces a file with a document. After a failure the file is unchanged.
@@ -59,7 +66,7 @@ func DownloadFile(ctx context.Context, archive *client.Client, options DownloadO
 			return client.Info{}, err
 		}
 	}
-	info, err := readVersion(ctx, archive, options.Name, client.GetOptions{ViaPeer: options.ViaPeer, NoWait: options.NoWait}, func(reader *client.Reader) error {
+	info, err := readVersion(ctx, archive, options.Name, options.getReadOptions(), func(reader *client.Reader) error {
 		return options.replaceFile(path, reader)
 	})
 	if written, statErr := os.Stat(path); err == nil && statErr == nil {
@@ -86,7 +93,7 @@ func downloadAndClose(ctx context.Context, archive *client.Client, options Downl
 
 // DownloadStream writes a document to destination. After a failure destination has a prefix of one version.
 func DownloadStream(ctx context.Context, archive *client.Client, options DownloadOptions, destination io.Writer) (client.Info, error) {
-	reader, err := archive.Get(ctx, options.Name, client.GetOptions{ViaPeer: options.ViaPeer, NoWait: options.NoWait})
+	reader, err := archive.Get(ctx, options.Name, options.getReadOptions())
 	if err != nil {
 		return client.Info{}, err
 	}
@@ -122,7 +129,10 @@ func (w *interruptibleWriter) Write(data []byte) (int, error) {
 }
 
 func (o DownloadOptions) copyDocument(destination io.Writer, reader *client.Reader) error {
-	_, err := reader.WriteTo(newProgressWriter(destination, 0, reader.Size, o.OnProgress))
+	if o.Offset+o.Length > 0 && o.Offset >= reader.Size {
+		return protocol.NewError(client.CodeInvalid, "the range starts at byte %d, and %q has %d bytes", o.Offset, reader.Name, reader.Size)
+	}
+	_, err := reader.WriteTo(newProgressWriter(destination, 0, reader.Length, o.OnProgress))
 	return err
 }
 

@@ -31,9 +31,9 @@ type partialFile struct {
 }
 
 // openPartialFile returns the file in which every download to path begins. It returns nil if the
-// document has no chunks, if another download has that file, or if another user may have prepared it.
+// reader has no chunks or only a range, if another download has that file, or if another user may have prepared it.
 func openPartialFile(root *os.Root, path string, reader *client.Reader) *partialFile {
-	if !reader.Link.IsManifest() {
+	if !reader.Link.IsManifest() || reader.Length < reader.Size {
 		return nil
 	}
 	digest := sha256.Sum256([]byte(filepath.Base(path)))
