@@ -176,7 +176,7 @@ func TestLostChunkLeavesTheOtherRangesReadable(t *testing.T) {
 	harness.ExpectOutputText(t, cluster.RunCommand("verify", "films").ExpectExitCode(1).Stderr, "bytes 100000-299999, 600000-999999 cannot be read")
 	expectContents(t, cluster.Client, videoName, client.GetOptions{Length: 100_000}, contents[:100_000])
 	directory := t.TempDir()
-	for byteRange, exitCode := range map[string]int{"300000-599999": 0, "300000-": 1, "1000000-": 2, "5-4": 2} {
+	for byteRange, exitCode := range map[string]int{"300000-599999": 0, "300000-": 4, "1000000-": 2, "5-4": 2} {
 		cluster.RunCommand("get", videoName, filepath.Join(directory, "range"), "--range", byteRange).ExpectExitCode(exitCode)
 	}
 	harness.ExpectFileTree(t, directory, testcluster.Documents{"range": contents[300_000:600_000]})

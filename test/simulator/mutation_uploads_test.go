@@ -1,0 +1,20 @@
+package simulator
+
+var uploadMutations = []mutation{
+	{
+		name: "manifest publishes an absent chunk", file: "core/ledger/uploads/commands.go", unitPackage: "core/ledger", tests: "ManifestPublishesOnlyRecordedChunks",
+		original: "chunk == nil || chunk.Damage", replacement: "chunk != nil && chunk.Damage",
+	},
+	{
+		name: "recovery collects an inherited upload", file: "core/ledger/generations.go", unitPackage: "core/ledger", tests: "RecoveryFromAnyStepLeavesOnlyTheChunksInUse",
+		original: "l.uploads.BeginGeneration()", replacement: "",
+	},
+	{
+		name: "consent ignores a nameless manifest", file: "core/ledger/uploads/commands.go", unitPackage: "core/ledger", tests: "RecoveryKeepsInheritedChunksUntilConsent",
+		original: "case namelessCount > 0:", replacement: "case namelessCount < 0:",
+	},
+	{
+		name: "released chunk leaves a stripe that needs it", file: "core/ledger/uploads/commands.go", unitPackage: "core/ledger", tests: "ChunkThatAStripeNeeds",
+		original: "released[index] = protocol.ObjectID{}", replacement: "_ = index",
+	},
+}
