@@ -17,6 +17,8 @@ const (
 	// the wipe, and the range spreads the deadlines of batches that arrive together.
 	minHoldPercent = 96
 	maxHoldPercent = 98
+	// With minAlignedBatchCount batches, two are due within that range on average.
+	minAlignedBatchCount = 2 * 100 / (maxHoldPercent - minHoldPercent)
 	// maxLeadShare is the share of an epoch by which a handoff may precede its deadline. It keeps a batch from leaving on arrival.
 	maxLeadShare = 0.9
 	// A handoff checks its copies too, so a sweep omits those that are due within maxUncheckedDuration, the default epoch.
@@ -73,6 +75,9 @@ func (p *batchPolicy) addReceivedBatch(received StoredBatch, purpose protocol.Pu
 	if purpose != protocol.PurposeRotation {
 		holdDuration = p.drawFirstHoldDuration(received.Group, size, epoch)
 	}
+	if p.sharesDeadlines(size) {
+		holdDuration = p.alignHoldDuration(holdDuration, purpose, epoch)
+	}
 	added := p.addBatch(received, 0, holdDuration)
 	if purpose == protocol.PurposeDerivation {
 		p.displaceBatch(added)
@@ -120,6 +125,21 @@ func (p *batchPolicy) addBatch(stored StoredBatch, age, remaining time.Duration)
 
 func (p *batchPolicy) drawHoldDuration(epoch time.Duration) time.Duration {
 	return time.Duration(float64(epoch) * (maxHoldPercent/100.0 - (maxHoldPercent-minHoldPercent)/100.0*p.reactor.Random.Float64()))
+}
+
+// sharesDeadlines reports whether a batch of size bytes should leave together with others. With parity, each group has a batch
+// for each placement class, so a peer of a small archive has hundreds of tiny ones. Handoffs that start together share fsyncs and messages.
+func (p *batchPolicy) sharesDeadlines(size int64) bool {
+	return len(p.inventory.batches) >= minAlignedBatchCount && size <= p.getBatchSize()/bandwidth.MaxTransferCount
+}
+
+// alignHoldDuration makes a hold end on this peer's grid of deadlines. The step is the range of ordinary holds, so each has one point of the grid.
+func (p *batchPolicy) alignHoldDuration(drawn time.Duration, purpose protocol.Purpose, epoch time.Duration) time.Duration {
+	step := max(epoch*(maxHoldPercent-minHoldPercent)/100, 1)
+	if purpose == protocol.PurposeRotation {
+		drawn = epoch * minHoldPercent / 100
+	}
+	return drawn + step - (p.reactor.GetNow()+drawn+time.Duration(uint64(p.reactor.Self)%uint64(step)))%step
 }
 
 // drawFirstHoldDuration returns a hold duration that is uniform over the epoch, so that a wave of arrivals does not recur.
