@@ -12,7 +12,8 @@ const (
 	// simultaneousDialPeriod is the age up to which a connection may result from the two sides dialling at once.
 	simultaneousDialPeriod = 2 * time.Second
 	// retainedKeepAliveDelay is the idle time after which a retained connection carries a Ping.
-	retainedKeepAliveDelay = 90 * time.Second
+	// With the pause between two calls of RetainConnection, it stays below a router's idle timeout of 4 minutes.
+	retainedKeepAliveDelay = 3 * time.Minute
 )
 
 // link is the control path to one peer.
