@@ -122,6 +122,11 @@ func (h *Holder) GetRefusalReason() protocol.RefusalReason { return h.Receiver.g
 // HasUnclearedLabels reports whether the disk has damaged or zeroed labels that the volunteer has neither cleared nor discarded.
 func (h *Holder) HasUnclearedLabels() bool { return h.disk.hasUnclearedLabels() }
 
+// IsImporting implements witness.Holder.
+func (h *Holder) IsImporting(period time.Duration) bool {
+	return h.Receiver.lastImportAt != 0 && h.peer.reactor.GetNow()-h.Receiver.lastImportAt < period
+}
+
 // IsCopyOverdue reports whether this process alone has held a copy for too long.
 func (h *Holder) IsCopyOverdue(ref protocol.CopyRef) bool {
 	held := h.Inventory.findCopy(ref)

@@ -69,7 +69,7 @@ func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserv
 		notifier:      newNotifier(shared, s.restarts),
 		repairer:      newRepairer(shared, s.host, s.population, func() { s.replacementCount++ }),
 		raiser:        &formatRaiser{leaderContext: shared},
-		planner:       newParityPlanner(shared, newDeriver(shared, s.searchHistory)),
+		planner:       newParityPlanner(shared, newDeriver(shared, s.searchHistory), s.holder),
 		detector:      newAbsenceDetector(shared),
 		collections:   &collectionUpdater{leaderContext: shared},
 		monitors:      newMonitorUpdater(shared),

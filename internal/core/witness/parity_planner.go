@@ -51,6 +51,7 @@ type blockedWrite struct {
 type parityPlanner struct {
 	leaderContext
 	deriver *deriver
+	holder  Holder
 	timer   *reactor.Timer // Runs a plan that a client waits for.
 
 	plannedRevision  uint64 // Of the stripes, at the last plan.
@@ -80,10 +81,10 @@ type parityPlanner struct {
 	sampled map[protocol.StripeID]protocol.Position // A parity object with a later version ends the sample.
 }
 
-func newParityPlanner(shared leaderContext, deriver *deriver) *parityPlanner {
+func newParityPlanner(shared leaderContext, deriver *deriver, holder Holder) *parityPlanner {
 	now, epoch := shared.reactor.GetNow(), shared.getPacedEpoch()
 	p := &parityPlanner{
-		leaderContext: shared, deriver: deriver, isPlanPending: true, lastEnabledAt: now, backlogEnd: shared.leader.GetLedger().GetApplied(),
+		leaderContext: shared, deriver: deriver, holder: holder, isPlanPending: true, lastEnabledAt: now, backlogEnd: shared.leader.GetLedger().GetApplied(),
 		// Short terms must not postpone the periodic work for good, so the first compaction follows after one epoch.
 		compactedAt: now - (compactionEpochCount-1)*epoch,
 		blocked:     map[protocol.StripeID]blockedWrite{}, wrong: map[protocol.StripeID]bool{}, sampled: map[protocol.StripeID]protocol.Position{},
@@ -271,7 +272,8 @@ func (p *parityPlanner) listNewDocuments() (listed []repairplan.NewDocument) {
 	if !p.isHoldingBack {
 		p.heldBackSince = now
 	}
-	if now-p.lastStoreAt >= epoch/quietDivisor || now-p.heldBackSince >= epoch/2 {
+	// An import fills one group after another, so this group's stores may have ended long before the archive's.
+	if isQuiet := now-p.lastStoreAt >= epoch/quietDivisor && !p.holder.IsImporting(epoch/quietDivisor); isQuiet || now-p.heldBackSince >= epoch/2 {
 		p.dueEnd = p.leader.GetLedger().GetApplied()
 	}
 	awaited, counts, isHeldBack := map[protocol.ObjectID]bool{}, map[bool]int{}, false

@@ -5,6 +5,8 @@
 package witness
 
 import (
+	"time"
+
 	"custody/internal/core/directory"
 	"custody/internal/core/ledger"
 	"custody/internal/core/multiraft"
@@ -20,6 +22,7 @@ type Service struct {
 	table     *directory.Table
 	host      *multiraft.Host
 	forwarder *forwarder
+	holder    Holder
 
 	population         *population
 	stop               plannedStop
@@ -68,8 +71,18 @@ func (s *Service) IsEmpty() bool { return s.host.IsEmpty() }
 // MayBeRestored reports whether a replica that has run before cannot rule out a rollback of the disk.
 func (s *Service) MayBeRestored() bool { return s.host.MayBeRestored() }
 
-// SetHolder gives the replicas access to the peer's other role.
-func (s *Service) SetHolder(holder multiraft.Holder) { s.host.SetHolder(holder) }
+// Holder is the peer's other role.
+type Holder interface {
+	multiraft.Holder
+	// IsImporting reports whether a store of several objects, in any group, has arrived within period.
+	IsImporting(period time.Duration) bool
+}
+
+// SetHolder must precede the first event.
+func (s *Service) SetHolder(holder Holder) {
+	s.holder = holder
+	s.host.SetHolder(holder)
+}
 
 // GetLedger returns the local ledger of a group, or nil. The caller must not modify it.
 func (s *Service) GetLedger(group protocol.GroupID) *ledger.Ledger {
