@@ -30,15 +30,8 @@ func (c *cluster) loadHomes() {
 }
 
 func (c *cluster) importDocuments() {
-	const batchCount = 8
 	c.Conditions.MaxLatency = 80 * time.Millisecond
-	var batches [][]protocol.ObjectID
-	for group := range c.groupCount {
-		batches = slices.AppendSeq(batches, slices.Chunk(c.listGroupObjects(group, len(c.objects)), batchCount))
-	}
-	for wave := range slices.Chunk(batches, 2*c.peerCount) {
-		c.runOperations(len(wave), func(cl *client, index int, done func()) { cl.storeObjects(wave[index], homeDocumentSize, false, done) })
-	}
+	c.storeInWaves(homeDocumentSize, 8, 2*c.peerCount)
 }
 
 // startHouseholdFlow starts another program's endless transfer.
