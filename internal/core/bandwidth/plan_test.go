@@ -43,3 +43,19 @@ func TestUploadLimitBoundsTheStreamsOfAnUnmeasuredLink(t *testing.T) {
 		t.Errorf("%d small handoffs have started, expected %d", count, minFlowCount)
 	}
 }
+
+func TestBatchesGrowWithTheEpochUnlessTheUplinkIsFull(t *testing.T) {
+	const uplink = 2_500_000
+	for _, test := range []struct {
+		epoch        time.Duration
+		loadShare    float64
+		expectedSize int64
+	}{{time.Minute, 0.5, 2 << 20}, {4 * time.Minute, 0.5, 4 << 20}, {time.Hour, 0.5, 8 << 20}, {time.Hour, 0.8, 2 << 20}} {
+		r := reactor.New(reactor.Config{Clock: idleHost{}, Random: rand.New(rand.NewPCG(1, 1))})
+		link := New(Config{Reactor: r, Shaper: idleHost{}, Estimate: Estimate{IsMeasured: true, Uplink: uplink}}, test.epoch)
+		link.BeginPlan(Demand{HeldBytes: int64(test.loadShare * uplink * test.epoch.Seconds()), Epoch: test.epoch})
+		if size, rate := link.GetBatchSize(), link.getPacedRate(); size != test.expectedSize || rate != 512<<10 {
+			t.Errorf("%+v: a batch has %d bytes and a pace of %.0f bytes/s, expected the pace of 524288", test, size, rate)
+		}
+	}
+}
