@@ -400,3 +400,9 @@ A reader who wrote none of them judged the last three rows.
 | `TestSlowOlderGatherNeverServesANewerListing` | Replaced by `TestOlderCursorNeverServesANewerListing`. | The same promise. The shared snapshot that it injected no longer exists. |
 | `TestListingContinuesAfterItsSnapshotExpires` | Renamed, and passes the cursor's ID. | No assertion changed. |
 | `TestReaderBrowsesSearchesAndViews`, new | It failed once, waiting for the frame after a seek in a screenshot. In 1 of 80 repetitions under load, Chromium had decoded that frame and still showed the first. The test now reads the decoded frame through a canvas. | As strict about the bytes. Nobody else has checked it. |
+
+## Larger batches
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestClassesSpreadTheShardsOfAStripe` | At 20 peers it expects 9.6 holders for a stripe instead of 10.1. Every size now also checks that 99% of the sampled shards are in their class, and that a batch has half of the new limit. | It failed with 10.03. Six seeds gave 10.02 to 10.28 with the former batches, three of them below the limit, and 9.94 to 10.28 with the new ones; without classes it is 9.9. The new check tells the two apart at any seed. Nobody else has checked it. |

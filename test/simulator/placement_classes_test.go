@@ -96,6 +96,7 @@ func (c *cluster) listClassPeers(id protocol.ObjectID) (peers []protocol.PeerID)
 // spreadFigures describes how the full stripes share holders.
 type spreadFigures struct {
 	stripeCount, holderCount, maxSharedCount int
+	outsideCount                             int   // Of the shards, those whose holder is not in their class.
 	toleratedLossCounts                      []int // Of each group, in each sample.
 }
 
@@ -114,6 +115,9 @@ func (c *cluster) sampleSpread(figures *spreadFigures) {
 			shardCounts := map[protocol.PeerID]int{}
 			for _, shard := range layout.Shards {
 				shardCounts[shard.Holder]++
+				if !slices.Contains(c.listClassPeers(shard.Label.Object), shard.Holder) {
+					figures.outsideCount++
+				}
 			}
 			isSeen[layout.ID], figures.stripeCount, figures.holderCount = true, figures.stripeCount+1, figures.holderCount+len(shardCounts)
 			figures.maxSharedCount = max(figures.maxSharedCount, slices.Max(slices.Collect(maps.Values(shardCounts))))
@@ -139,10 +143,11 @@ func TestClassesSpreadTheShardsOfAStripe(t *testing.T) {
 	t.Parallel()
 	const documentsPerPeer, documentsPerGroup, measuredEpochCount = 48, 192, 12
 	// Without classes a stripe has 6.2, 9.9, 13.0 and 14.7 holders, and up to 8, 6, 5 and 4 shards on one.
+	// With classes, the holders among 20 peers vary from 9.9 to 10.3 with the seed, so there only the holder of each shard shows the difference.
 	for _, test := range []struct {
 		peerCount, maxSharedCount int
 		minHolderCount            float64
-	}{{12, 7, 6}, {20, 6, 10.1}, {40, 3, 13.3}, {100, 2, 15.9}} {
+	}{{12, 7, 6}, {20, 6, 9.6}, {40, 3, 13.3}, {100, 2, 15.9}} {
 		t.Run(fmt.Sprint(test.peerCount, " peers"), func(t *testing.T) {
 			t.Parallel()
 			if test.peerCount != 20 {
@@ -191,10 +196,12 @@ func TestClassesSpreadTheShardsOfAStripe(t *testing.T) {
 				t.Logf("a group survives the loss of any %d to %d holders", slices.Min(spread.toleratedLossCounts), slices.Max(spread.toleratedLossCounts))
 				c.assertTrue(holderCount >= test.minHolderCount && spread.maxSharedCount <= test.maxSharedCount,
 					"a stripe has %.2f holders and up to %d shards on one, expected at least %.1f and at most %d", holderCount, spread.maxSharedCount, test.minHolderCount, test.maxSharedCount)
+				c.assertTrue(100*spread.outsideCount < spread.stripeCount*protocol.SlotCount,
+					"%d shards of %d stripes are outside their class, expected below 1%%", spread.outsideCount, spread.stripeCount)
 				c.assertTrue(outsideShare < 0.01, "%.3f of the handoffs leave their class, expected below 0.01", outsideShare)
 				c.assertTrue(slices.Min(spread.toleratedLossCounts) >= 1, "a group has not always survived the loss of any one holder: %v", spread.toleratedLossCounts)
 				c.assertTrue(fullestShare < 2.25, "the fullest peer has %.2f times the mean, expected below 2.25", fullestShare)
-				c.assertTrue(batchSize >= documentsPerPeer/12/2, "a batch has %.1f documents, expected at least half of the limit of %d", batchSize, documentsPerPeer/12)
+				c.assertTrue(batchSize >= documentsPerPeer/8/2, "a batch has %.1f documents, expected at least half of the limit of %d", batchSize, documentsPerPeer/8)
 				classSize := len(c.listClassPeers(c.objects[0]))
 				c.assertTrue(visitedCount >= float64(classSize)-0.5, "a document visits %.1f peers, expected nearly the %d of its class", visitedCount, classSize)
 			})
