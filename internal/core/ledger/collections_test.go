@@ -120,3 +120,19 @@ func TestAnIDBelongsToOneNameForGood(t *testing.T) {
 	collision.Items[0].Name = sealName("b")
 	f.expectCodes(f.applyCommand(writer, collision), protocol.CodeNameCollision)
 }
+
+func TestAManifestOfChunksFromBeforeARotationIsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.RaiseFormat(protocol.FormatVersioned)
+	manifest, chunk := f.newCollectionStore("a", 2), f.newCollectionStore("a", 1)
+	document := manifest.Items[0].Object
+	link := protocol.ManifestLink{Upload: protocol.NewChunkID(document, 1, 1, 0).GetChunkPrefix(), ChunkCount: 1}
+	manifest.Items[0].Attributes, manifest.Items[0].Chunks = append(link.AppendTo(nil), manifest.Items[0].Attributes...), []protocol.ChunkIndex{0}
+	chunk.Items[0].Object, chunk.Items[0].Name = link.Upload.GetChunkID(0), nil
+	f.applyCommand(writer, &protocol.OpenUpload{Upload: link.Upload, Object: document, IdleTimeout: protocol.MaxUploadTimeout})
+	f.expectCodes(f.commitStore(f.prepareStore(chunk), chunk), protocol.CodeOK)
+	prepared := f.applyCommand(writer, manifest).(*protocol.Prepared)
+	f.expectCodes(prepared, protocol.CodeOK)
+	f.changeCollection(func(state *protocol.Collection) { state.MinGeneration = 2 })
+	f.expectCodes(f.commitStore(prepared.Transfer, manifest), protocol.CodeKeyOutdated)
+}

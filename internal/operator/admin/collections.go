@@ -88,6 +88,9 @@ func (a *Admin) CreateCollection(ctx context.Context, issuer *Issuer, name strin
 	} else if protocol.GetCode(err) != protocol.CodeNotFound {
 		return Collection{}, err
 	}
+	if readTable(a, func(table *directory.Table) protocol.FormatVersion { return table.Orders.GetTargetFormat() }) < protocol.FormatVersioned {
+		return Collection{}, protocol.NewError(protocol.CodeIneligible, "the witnesses may not know collections yet: run 'custody upgrade finalize'")
+	}
 	state, err := a.reserveCollection(ctx, name)
 	if protocol.GetCode(err) == protocol.CodePreconditionFailed {
 		err = errors.Join(err, a.withdrawCollection(ctx, name))

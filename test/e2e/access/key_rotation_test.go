@@ -124,6 +124,7 @@ func TestKeyRotationResumesUnlessItsKeyHasReachedARevokedCredential(t *testing.T
 		cluster.WaitForGroup(group)
 	}
 	expectUnfinished(2)
+	harness.ExpectOutputText(t, cluster.RunCommand("ls", "--stranded").Stdout, documents.ListNames()[0])
 	cluster.RunCommand("revoke", invited.ID.String()).ExpectExitCode(0)
 	expectUnfinished(3)
 	cluster.StartPeer(holder)
@@ -132,6 +133,31 @@ func TestKeyRotationResumesUnlessItsKeyHasReachedARevokedCredential(t *testing.T
 		t.Errorf("the rotation is %+v", rotation)
 	}
 	harness.ExpectWithClient(t, cluster.OpenClient(harness.InviteToCollections(t, cluster, protocol.RoleReader, "letters").Path, client.Options{}), documents)
+}
+
+func TestKeyRotationStoresADocumentAgainWhoseNewHolderFailsBeforeItsParity(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, harness.GetParityOptions())
+	harness.CreateCollection(t, cluster, "letters")
+	writer := cluster.OpenClient(harness.InviteToCollections(t, cluster, protocol.RoleWriter, "letters").Path, client.Options{})
+	documents := testcluster.Documents{"letters/a": []byte("contents")}
+	testassert.RequireNoError(t, writer.AwaitProtection(t.Context(), harness.PutWithClient(t, writer, documents)[0]))
+	issuer := testassert.RequireValue(admin.LoadIssuer(testassert.RequireValue(profile.Load(cluster.GetAdminProfilePath())), cluster.GetAuthorityPath()))
+
+	// The leader waits for further members of the stripe until the rotation asks for its protection, which follows OnStored.
+	_, err := cluster.Admin.RotateCollectionKey(t.Context(), issuer, "letters", client.ResealOptions{OnStored: func(stored client.Info) {
+		record, err := writer.StatRecord(t.Context(), stored.Name)
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		cluster.GetPeer(record.Holder).Kill()
+	}})
+	testassert.RequireNoError(t, err)
+	if record := testassert.RequireValue(writer.StatRecord(t.Context(), "letters/a")); !record.IsProtected || record.KeyGeneration != 2 {
+		t.Errorf("the record is %+v, expected generation 2 and protection", record)
+	}
+	harness.ExpectWithClient(t, writer, documents)
 }
 
 func TestAProfileWithAPassphraseRevealsNoKeyAndKeepsItThroughARenewal(t *testing.T) {
