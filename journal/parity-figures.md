@@ -36,3 +36,18 @@ Three choices in the scenarios:
 - **A slow load leaves large stripes nearly empty.** 500 lognormal documents a group that arrived over 3 minutes stored 3.7 to 5.2 times their bytes, and 2,000 stored 2.5 times. On `mixed` links such a load was not protected in time for a night.
 - Those slow loads had starved processors. With free ones, 400 MB took 20 s with parity, 28 s without, and 29 s with `c229af4`.
 - On `mixed` links the benchmark's administrator reached only 17 or 18 of the 24 peers, before the split too, and also without parity. [The cause](home-links-with-parity.md) was a dead splice.
+
+## Two of them again
+
+**`daily-cycle`**, on disk, with `--peers 100 --witnesses 7 --groups 4 --objects 20000 --epoch 60s --reads 100 --writes 1`: 20 of 49,000 reads were refused, none for lack of a majority, and the audit was clean. 8 of 489 writes were refused, and the one that the report shows waited for a fill.
+No code was changed for it. The one refused read that the report shows was of a document without a stripe. With the default 3,000 reads a second, four cores were saturated, and I stopped that run.
+
+**Small groups**, in the simulator: one group, 24 peers, lognormal documents that arrive singly over 3 epochs. The bound packs them sorted by size, ignoring classes.
+
+| Documents | Stored over their bytes, 3 epochs after the load | From 12 epochs on | Bound |
+|---|---|---|---|
+| 100 | 4.67; 6.00 | 2.55; 4.17 | 2.41; 3.71 |
+| 500 | 3.23; 3.25 | 2.24; 2.58 | 2.18; 2.43 |
+| 2,000 | 2.67 | 2.22 | 2.08 |
+
+So restriping works, and the earlier figures fit the time before it. What remains is the largest document, whose stripe has eight rows of its length however it is packed.

@@ -37,3 +37,17 @@ The planner now pins a member until the recovery has asked its holder, or that h
 
 `ls --stranded` reads every record and asks every holder, and cannot tell whether sleeping shards would suffice. The leader now lists only the unreadable records, and marks those that would decode if every unretired peer returned.
 In a group that has not asked every peer, nothing counts as lost, because a lost handoff may have moved any copy to a sleeper.
+
+## Measurements
+
+`go test ./test/e2e/recovery -run TestRaidOn -v -raid-peers 100`, on four cores of a loaded machine: 16 groups of seven, 19,900 documents of 4 KiB that rotate every 30 s, 17 peers killed and 10 frozen at the same moment.
+Group 0 loses four witnesses. Group 1 is meant to lose three, and a fourth sleeps. Times are from the start of the command. The first run preceded the pin.
+
+| Rebuilt groups | Command ended | All but the listed documents read | Waiting | Lost | Sleepers back, and all rebuilt |
+|---|---|---|---|---|---|
+| 3 | 66.8 s | 83 s | 77 | 0 | 112 s |
+| 2 | 67.6 s | 90 s | 81 | 5 | 114 s |
+| 2 | 67.6 s | 98 s | 34 | 0 | 118 s |
+
+No run had a wrong answer, a spare copy or a deleted document that returned. Three runs cannot confirm a mean of 0.03%: two failed stripes already exceed it.
+The wait for the leases of revoked peers takes 32 s. The rest fits six reply timeouts of 6 s for the sleepers and the lost groups, which I did not time separately.

@@ -217,6 +217,7 @@ func (r *raid) chooseVictims() {
 	r.seized, r.asleep = slices.Concat(r.seized, others[:seizedCount]), slices.Concat(r.asleep, others[seizedCount:][:asleepCount])
 }
 
+// maxLostShare bounds the mean loss, which the model puts at 0.02%. A stripe loses its members together, so a small archive exceeds it in some runs.
 func TestRaidOnASixthOfThePeers(t *testing.T) {
 	if *raidPeerCount == 0 {
 		t.Skip("needs -raid-peers")
