@@ -19,8 +19,8 @@ const (
 	maxBulkSize = 128 << 20
 	// maxDocumentWeight is the most that one document counts, so that it fits beside the unsent ones.
 	maxDocumentWeight = maxBulkSize - maxBulkPendingSize
-	// writeOverhead approximates the memory of a write apart from its sealed bytes.
-	writeOverhead = 1 << 10
+	// writeOverhead approximates the memory of a write apart from its header and body.
+	writeOverhead = 2 << 10
 )
 
 // BulkWriter stores many documents in few transfers, and keeps at most 128 MiB of them.
@@ -212,6 +212,7 @@ func (b *BulkWriter) startTransfer(ready *bulkBatch) {
 		return
 	}
 	b.transfers.Go(func() {
+		b.signBatch(ready)
 		start, ended := time.Now(), make(chan struct{})
 		core, _, _ := b.client.session.GetCore()
 		b.client.session.RunEvent(func() {
@@ -224,6 +225,18 @@ func (b *BulkWriter) startTransfer(ready *bulkBatch) {
 		b.window.releaseSlot(start, time.Now())
 		b.reportResults(ready)
 	})
+}
+
+// signBatch lets the documents of a batch share signatures.
+func (b *BulkWriter) signBatch(ready *bulkBatch) {
+	objects := make([]*sealedObject, len(ready.writes))
+	for index, w := range ready.writes {
+		objects[index] = w.object
+	}
+	b.client.signObjects(objects...)
+	for _, w := range ready.writes {
+		w.state.SetItem(w.object.item)
+	}
 }
 
 // reportResults releases the capacity last, because the batch references every document until then.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"custody/internal/access/evidence"
 	"custody/internal/access/profile"
 	"custody/internal/access/sealing"
 	"custody/internal/core/operation"
@@ -42,6 +43,7 @@ type Client struct {
 	ownsSession bool
 	profile     *profile.Profile // Nil unless ownsSession.
 	keys        *sealing.Keychain
+	evidence    *evidence.Archive
 	groupCount  int
 	operations  *operation.Client // May be used only inside the events of session.
 	downloads   downloadTable
@@ -144,6 +146,7 @@ func NewFromSession(connection *session.Session, sealingKey []byte, options Opti
 	options.Timeout = min(cmp.Or(options.Timeout, DefaultTimeout), maxTimeout)
 	groupCount := connection.GetArchive().GroupCount
 	c := &Client{options: options, session: connection, keys: keys, groupCount: groupCount, readAdmission: newReadAdmission()}
+	c.evidence = evidence.NewArchive(connection.GetIdentity().GetTrustAnchor())
 	c.link.getReceivedByteCount = func() uint64 { return connection.GetStatistics().ReceivedByteCount }
 	c.windows = newDownloadWindows(c.link.getReceivedByteCount)
 	config := operation.Config{Uploader: uploader{c}, Role: connection.GetSelf().Role, WriteTimeout: options.Timeout, HolderCacheSize: holderCacheSize}

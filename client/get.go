@@ -46,6 +46,7 @@ type Reader struct {
 	header    *sealing.Header
 	plaintext io.Reader // Nil after Close.
 	readCount int64     // The bytes that Read has returned.
+	trailer   []byte    // As much of it as has arrived.
 	source    *sealedReader
 	chunks    *chunkReader // Nil unless the document is stored in chunks. It then supplies the plaintext.
 }
@@ -90,13 +91,10 @@ func (r *Reader) SkipEqualChunks(earlier io.Reader) (skippedSize int64, err erro
 	return skippedSize, nil
 }
 
-// Verify reads and authenticates the document instead of Read. It continues past the chunks that fail, so its RangeError names them all.
+// Verify is VerifyContents without its results.
 func (r *Reader) Verify() error {
-	if r.chunks == nil || r.plaintext == nil {
-		_, err := r.WriteTo(io.Discard)
-		return err
-	}
-	return wrapError("get", r.Name, r.chunks.verifySpans())
+	_, _, err := r.VerifyContents(io.Discard)
+	return err
 }
 
 // readPlaintext requests bytes that fail their authentication again, for as long as other peers may have them.
@@ -107,7 +105,9 @@ func (r *Reader) readPlaintext(buffer []byte) (int, error) {
 	r.source.startsNewCall = true
 	for {
 		count, err := r.plaintext.Read(buffer)
-		r.readCount += int64(count)
+		if r.readCount += int64(count); r.readCount == r.Length && count > 0 {
+			r.receiveTrailer()
+		}
 		if !r.source.rejectBytes(err) {
 			return count, err
 		}

@@ -19,6 +19,7 @@ type Upload struct {
 	hasher       *sealing.ContentHasher // Of appended. Nil once contents is set.
 	closeOnce    sync.Once
 	contents     Attributes
+	digest       Digest // Of contents.
 }
 
 // Part is a sequence of bytes that an Upload has stored.
@@ -102,12 +103,12 @@ func (u *Upload) Complete(ctx context.Context, options PutOptions) (Info, error)
 		return Info{}, wrapError("put", document.name, protocol.NewError(CodeInvalid, "the upload has no appended part, expected at least 1"))
 	}
 	if u.hasher != nil {
-		u.hasher.Finish(&u.contents)
+		u.digest = u.hasher.Finish(&u.contents)
 		u.hasher = nil
 	}
 	info, err := c.storeObject(ctx, document.name, &options, func() (*sealedObject, error) {
 		return c.buildObject(ctx, document.name, &options, func(object *sealedObject, attributes *Attributes) (*sealing.Writer, error) {
-			*attributes = u.contents
+			*attributes, object.contentDigest = u.contents, u.digest
 			return u.chunks.sealManifest(object, u.appended, attributes)
 		})
 	})

@@ -157,12 +157,16 @@ func newReader(source *sealedReader, opened openedObject, options GetOptions) (*
 func newBodyReader(source *sealedReader, opened openedObject, offset, length int64) (*Reader, error) {
 	header, prefixSize := opened.header, int64(len(opened.prefix))
 	start, end := header.LocateRange(offset, length)
-	if err := source.selectRange(max(start, prefixSize), max(end, prefixSize)); err != nil {
+	trailerOffset, requestStart, requestEnd := header.GetTrailerOffset(), max(start, prefixSize), max(end, prefixSize)
+	if end == trailerOffset && source.position == requestStart {
+		requestEnd = max(requestEnd, source.end) // The open request also covers the trailer.
+	}
+	if err := source.selectRange(requestStart, requestEnd); err != nil {
 		return nil, err
 	}
 	return &Reader{
 		Info:   Info{Name: source.object.name, ObjectID: source.object.id, Version: source.version, Attributes: header.Attributes},
-		Offset: offset, Length: length, header: header, source: source,
+		Offset: offset, Length: length, header: header, source: source, trailer: opened.prefix[min(trailerOffset, prefixSize):],
 		plaintext: header.NewReader(io.MultiReader(bytes.NewReader(opened.prefix[min(start, prefixSize):]), source), offset, length),
 	}, nil
 }

@@ -19,6 +19,10 @@ type PutOptions struct {
 	Metadata    map[string]string
 	Checksums   map[string]string
 
+	// Evidence, if not nil, is kept instead of a new signature. It must come from a version with the same name and contents.
+	// If that had no evidence, neither has the new one.
+	Evidence *StoredEvidence
+
 	// ExpectedSize is a hint, or zero. Above MaxDocumentSize it is refused at once, and above MaxUnchunkedSize it saves a temporary file.
 	ExpectedSize int64
 	// ResumeKey, such as the path of a file, makes a failed store of a large document keep its chunks. A later
@@ -74,6 +78,7 @@ func (c *Client) storeObject(ctx context.Context, name string, options *PutOptio
 		return Info{}, err
 	}
 	defer func() { object.releaseObject(info, err) }()
+	c.signObjects(object)
 	object.item.Key = token.deriveKey(object.id, storeDomain)
 	started := c.newWrite(ctx, object, options)
 	token.store = started

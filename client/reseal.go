@@ -40,7 +40,7 @@ type ResealResult struct {
 	FailedCount int64 `json:"failed_count"`
 }
 
-// ResealCollection stores each document that has a key generation below generation again, with a new content key and its attributes.
+// ResealCollection stores each document that has a key generation below generation again, with a new content key, its attributes and its evidence.
 // It never replaces a version that it has not read. It succeeds only once a complete listing has found no such document.
 func (c *Client) ResealCollection(ctx context.Context, collection string, generation KeyGeneration, options ResealOptions) (ResealResult, error) {
 	if own := c.keys.SelectByName(collection).GetGeneration(); own < generation {
@@ -70,9 +70,10 @@ type resealer struct {
 
 // savedDocument is a local copy of a version, under a key that only this process has.
 type savedDocument struct {
-	Info  // Version is the one that the next store replaces.
-	path  string
-	block cipher.Block
+	Info     // Version is the one that the next store replaces.
+	path     string
+	block    cipher.Block
+	evidence *StoredEvidence
 }
 
 func (d *savedDocument) newKeyStream() cipher.Stream {
@@ -178,6 +179,9 @@ func (r *resealer) saveDocument(ctx context.Context, document *savedDocument) er
 	}
 	document.Info = reader.Info
 	_, err = reader.WriteTo(cipher.StreamWriter{S: document.newKeyStream(), W: file})
+	if err == nil {
+		document.evidence, err = reader.ReadStoredEvidence()
+	}
 	return cmp.Or(err, newLocalError(file.Close()))
 }
 
@@ -187,7 +191,7 @@ func (r *resealer) storeDocument(ctx context.Context, document *savedDocument) e
 		return newLocalError(err)
 	}
 	defer file.Close()
-	options := PutOptions{Precondition: RequireVersion(document.Version), ModifiedAt: document.ModifiedAt, ExpectedSize: document.Size}
+	options := PutOptions{Precondition: RequireVersion(document.Version), ModifiedAt: document.ModifiedAt, ExpectedSize: document.Size, Evidence: document.evidence}
 	options.Finalize = func(attributes *Attributes) error {
 		if attributes.Fingerprint != document.Fingerprint {
 			return errors.New("the temporary file has changed")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"hash"
 	"io"
 	"maps"
 	"sync"
@@ -29,10 +30,15 @@ type sealedObject struct {
 	upload *chunkedUpload // Not nil if the object is a manifest that owns its upload.
 	// hasDefaultTime is set unless the caller has chosen ModifiedAt.
 	hasDefaultTime bool
+
+	contentDigest     Digest
+	evidence, trailer []byte // Before and after sealing. Nil without HasEvidence, and until signObjects.
+	// partialDigest covers the header and the body while item awaits signObjects, and is otherwise nil.
+	partialDigest hash.Hash
 }
 
 func (o *sealedObject) newReader() io.Reader {
-	return io.MultiReader(bytes.NewReader(o.header.GetBytes()), o.body.newReader())
+	return io.MultiReader(bytes.NewReader(o.header.GetBytes()), o.body.newReader(), bytes.NewReader(o.trailer))
 }
 
 // releaseObject takes the result of the store.
@@ -46,7 +52,7 @@ func (o *sealedObject) releaseObject(info Info, err error) {
 // bodySealer writes the body of object, and sets the attributes that follow from its contents. The result seals the header.
 type bodySealer func(object *sealedObject, attributes *Attributes) (*sealing.Writer, error)
 
-// sealDocument reads plaintext to its end, and stores its chunks if it is large. The caller must call releaseObject on the result.
+// sealDocument reads plaintext to its end, and stores its chunks if it is large. The caller must call signObjects and releaseObject on the result.
 func (c *Client) sealDocument(ctx context.Context, name string, plaintext io.Reader, options *PutOptions) (*sealedObject, error) {
 	return c.buildObject(ctx, name, options, func(object *sealedObject, attributes *Attributes) (*sealing.Writer, error) {
 		return c.sealContents(ctx, object, attributes, &contextReader{ctx, plaintext}, options)
@@ -101,6 +107,7 @@ func (c *Client) sealContents(ctx context.Context, object *sealedObject, attribu
 		}
 	}
 	finishErr := writer.Finish(attributes)
+	object.contentDigest = writer.SHA256
 	if errors.Is(copyErr, sealing.ErrTooLarge) {
 		return nil, newUnchunkedSizeError(attributes.Size)
 	}
@@ -121,7 +128,7 @@ func (c *Client) sealContents(ctx context.Context, object *sealedObject, attribu
 func (c *Client) sealChunks(ctx context.Context, object *sealedObject, attributes *Attributes, plaintext io.Reader, options *PutOptions) (*sealing.Writer, error) {
 	hasher := c.keys.SelectByID(object.id).NewContentHasher()
 	entries, err := object.upload.storeChunks(ctx, io.TeeReader(plaintext, hasher), options.OnSent)
-	if hasher.Finish(attributes); attributes.Size > MaxDocumentSize {
+	if object.contentDigest = hasher.Finish(attributes); attributes.Size > MaxDocumentSize {
 		return nil, newTooLargeError(attributes.Size)
 	}
 	if err != nil {
@@ -155,6 +162,13 @@ func (o *sealedObject) sealHeader(writer *sealing.Writer, attributes Attributes,
 			return newLocalError(err)
 		}
 	}
+	attributes.HasEvidence = !sealing.IsBucketMarker(o.id)
+	if kept := options.Evidence; kept != nil {
+		if kept.name != o.name || kept.fingerprint != attributes.Fingerprint {
+			return protocol.NewError(CodeInvalid, "Evidence is that of another name or other contents")
+		}
+		o.evidence, attributes.HasEvidence = kept.encoded, kept.encoded != nil
+	}
 	// renewHeader encodes the maps again, possibly after the caller has reused them.
 	attributes.Metadata, attributes.Checksums = maps.Clone(attributes.Metadata), maps.Clone(attributes.Checksums)
 	o.hasDefaultTime = options.ModifiedAt.IsZero() && attributes.ModifiedAt.Equal(defaultTime)
@@ -165,10 +179,22 @@ func (o *sealedObject) sealHeader(writer *sealing.Writer, attributes Attributes,
 
 func (o *sealedObject) buildItem(ctx context.Context, precondition Precondition) (err error) {
 	o.item.Object, o.item.Name, o.item.Attributes, o.item.Precondition = o.id, o.header.Name, o.header.SealedAttributes, precondition.value
-	digest := sha256.New()
-	o.item.Size, err = copyPooled(digest, &contextReader{ctx, o.newReader()})
-	digest.Sum(o.item.Digest[:0])
+	o.trailer, o.partialDigest = nil, sha256.New()
+	o.item.Size, err = copyPooled(o.partialDigest, &contextReader{ctx, o.newReader()})
+	if o.evidence != nil || !o.header.Attributes.HasEvidence {
+		o.completeItem()
+	}
 	return err
+}
+
+// completeItem seals any evidence, and makes the size and the digest of the item final.
+func (o *sealedObject) completeItem() {
+	if o.evidence != nil {
+		o.trailer = o.header.SealTrailer(o.evidence)
+	}
+	o.partialDigest.Write(o.trailer)
+	o.partialDigest.Sum(o.item.Digest[:0])
+	o.item.Size, o.partialDigest = o.item.Size+int64(len(o.trailer)), nil
 }
 
 // canReplaceKey is false for the parts of a large document, all of which need one key generation.

@@ -2,10 +2,8 @@ package identity
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/hex"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -87,10 +85,7 @@ func (i *Identity) CheckExpiry() error {
 func (i *Identity) GetCertificate() string { return encodeCertificate(i.current.Load().Leaf.Raw) }
 
 // GetArchiveFingerprint returns 32 hexadecimal digits that identify the archive's authority.
-func (i *Identity) GetArchiveFingerprint() string {
-	digest := sha256.Sum256(i.authority.RawSubjectPublicKeyInfo)
-	return hex.EncodeToString(digest[:16])
-}
+func (i *Identity) GetArchiveFingerprint() string { return i.GetTrustAnchor().GetFingerprint() }
 
 // CheckRenewal returns an error unless the PEM certificate is an unexpired one for the same subject and key.
 func (i *Identity) CheckRenewal(certificateText string) error {

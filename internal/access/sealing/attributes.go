@@ -30,6 +30,8 @@ type Attributes struct {
 	Link protocol.ManifestLink
 	// KeyGeneration is that under which the version is sealed, or 0 outside a collection. A store ignores it.
 	KeyGeneration KeyGeneration
+	// HasEvidence means that a trailer with a signature follows the body, so that no holder can strip it unnoticed. It does not mean that the signature is valid.
+	HasEvidence bool
 }
 
 // The range of ModifiedAt is that of RFC 3339. Any other stored time reads as the nearest limit, so that it breaks no listing.
@@ -119,6 +121,7 @@ const (
 	tagContentType
 	tagMetadata
 	tagChecksum
+	tagEvidence
 )
 
 func encodeAttributes(a *Attributes) []byte {
@@ -130,6 +133,9 @@ func encodeAttributes(a *Attributes) []byte {
 	}
 	if a.ContentType != "" {
 		encoded = appendField(encoded, tagContentType, "", a.ContentType)
+	}
+	if a.HasEvidence {
+		encoded = appendField(encoded, tagEvidence, "", "")
 	}
 	return appendMap(appendMap(encoded, tagMetadata, a.Metadata), tagChecksum, a.Checksums)
 }
@@ -166,6 +172,8 @@ func decodeAttributes(encoded []byte) (Attributes, error) {
 			a.Metadata = addEntry(a.Metadata, key, value)
 		case tagChecksum:
 			a.Checksums = addEntry(a.Checksums, key, value)
+		case tagEvidence:
+			a.HasEvidence = true
 		}
 	}
 	if decoder.isTruncated || size > protocol.MaxLargeDocumentSize {

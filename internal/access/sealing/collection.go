@@ -94,7 +94,11 @@ func (g GenerationKey) loadKeys() (keys generationKeys, err error) {
 			return keys, errors.New("the public key does not belong to the private key")
 		}
 	}
-	return generationKeys{g.Generation, deriveCipher(g.AttributesKey, collectionFormatVersion, "attributes"), wrapper}, nil
+	return generationKeys{
+		generation: g.Generation, wrapper: wrapper,
+		attributesCipher: deriveCipher(g.AttributesKey, collectionFormatVersion, "attributes"),
+		trailerCipher:    deriveCipher(g.AttributesKey, collectionFormatVersion, "evidence"),
+	}, nil
 }
 
 // wrappingKEM is a hybrid, because any former holder may have retained a ciphertext until X25519 is broken.

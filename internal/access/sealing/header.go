@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/tink-crypto/tink-go/v2/daead/subtle"
+
 	"custody/internal/protocol"
 )
 
@@ -30,8 +32,9 @@ type Header struct {
 	SealedAttributes []byte
 	Attributes       Attributes
 
-	encoded    []byte
-	contentKey []byte
+	encoded       []byte
+	contentKey    []byte
+	trailerCipher *subtle.AESSIV
 }
 
 // GetBytes returns the encoded header, which precedes the body. The caller must not modify it.
@@ -57,7 +60,7 @@ func (k *Keys) sealHeader(id protocol.ObjectID, name protocol.SealedName, attrib
 		return nil, err
 	}
 	header := &Header{Name: name, SealedAttributes: sealedAttributes, Attributes: *attributes, encoded: append(encoded, wrappedKey...), contentKey: contentKey}
-	header.Attributes.KeyGeneration = k.GetGeneration()
+	header.Attributes.KeyGeneration, header.trailerCipher = k.GetGeneration(), k.getNewestGeneration().trailerCipher
 	return header, nil
 }
 
@@ -92,7 +95,7 @@ func (k *Keys) ReadHeader(id protocol.ObjectID, source io.Reader) (*Header, erro
 	}
 	header := &Header{
 		Name: encoded[preambleSize:nameEnd:nameEnd], SealedAttributes: encoded[nameEnd:attributesEnd:attributesEnd],
-		encoded: encoded, contentKey: contentKey,
+		encoded: encoded, contentKey: contentKey, trailerCipher: keys.trailerCipher,
 	}
 	if header.Attributes, err = k.OpenAttributes(id, header.SealedAttributes); err != nil {
 		return nil, err

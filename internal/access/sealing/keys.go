@@ -9,6 +9,7 @@
 //	sealed attributes   format version, then AES-SIV bound to the object ID
 //	wrapped content key 48 bytes: AES-SIV bound to the object ID and all preceding bytes
 //	body                DARE 2.0 (AES-256-GCM in chunks of 64 KiB) under the content key
+//	trailer             if the attributes say so, the evidence: AES-SIV bound to them. Release c229af4 ignores it.
 //
 // The content key is random for each stored version. That is format version 1, for objects under the archive's sealing key.
 // Version 2 is for the objects of a collection, and differs in two fields:
@@ -62,6 +63,7 @@ type Keys struct {
 type generationKeys struct {
 	generation       KeyGeneration
 	attributesCipher *subtle.AESSIV
+	trailerCipher    *subtle.AESSIV
 	wrapper          keyWrapper
 }
 
@@ -89,6 +91,7 @@ func NewKeys(sealingKey []byte) (*Keys, error) {
 	keys := newNamingKeys(sealingKey, archiveFormatVersion)
 	keys.generations = []generationKeys{{
 		attributesCipher: deriveCipher(sealingKey, archiveFormatVersion, "attributes"),
+		trailerCipher:    deriveCipher(sealingKey, archiveFormatVersion, "evidence"),
 		wrapper:          symmetricWrapper{deriveCipher(sealingKey, archiveFormatVersion, "key wrapping")},
 	}}
 	return keys, nil

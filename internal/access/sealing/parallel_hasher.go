@@ -11,9 +11,9 @@ const (
 	hashBlockSize = 1 << 20
 )
 
-// parallelHasher computes two hashes of a large document beside each other, and beside its encryption.
+// parallelHasher computes the hashes of a large document beside each other, and beside its encryption.
 type parallelHasher struct {
-	hashes           [2]hash.Hash
+	hashes           []hash.Hash
 	size             int64
 	filling, hashing []byte // The goroutines of running read hashing.
 	running          sync.WaitGroup

@@ -14,7 +14,7 @@ func TestParallelHashesEqualSerialOnes(t *testing.T) {
 		contents := make([]byte, size)
 		rand.Read(contents)
 		for _, writeSize := range []int{1000, ChunkSize, 3 * hashBlockSize} {
-			hasher := parallelHasher{hashes: [2]hash.Hash{md5.New(), sha256.New()}}
+			hasher := parallelHasher{hashes: []hash.Hash{md5.New(), sha256.New()}}
 			for chunk := range slices.Chunk(slices.Clone(contents), writeSize) {
 				hasher.addBytes(chunk)
 				clear(chunk)

@@ -1,6 +1,7 @@
 package sealing
 
 import (
+	"crypto/sha256"
 	"io"
 
 	"github.com/minio/sio"
@@ -11,6 +12,8 @@ import (
 // Writer encrypts the body of one document. The header depends on the whole
 // plaintext, so it is produced last, and the caller places it before the body.
 type Writer struct {
+	SHA256 [sha256.Size]byte // Of the plaintext. Finish sets it.
+
 	keys       *Keys
 	contentKey []byte
 	encrypter  io.WriteCloser
@@ -35,7 +38,7 @@ func (w *Writer) Write(plaintext []byte) (int, error) {
 
 // Finish ends the body, and sets the Size, MD5 and Fingerprint of attributes.
 func (w *Writer) Finish(attributes *Attributes) error {
-	w.hasher.Finish(attributes)
+	w.SHA256 = w.hasher.Finish(attributes)
 	return w.encrypter.Close()
 }
 

@@ -42,6 +42,9 @@ func NewWrite(item protocol.StoreItem, body io.WriterTo, onEnd func()) *Write {
 // SetRenewer makes renewer run before each further stream of the object. It must precede the start of the write.
 func (w *Write) SetRenewer(renewer Renewer) { w.renewer = renewer }
 
+// SetItem replaces the item once a signature that its Batch shares has been appended to the object. It must precede the start of the write.
+func (w *Write) SetItem(item protocol.StoreItem) { w.item = item }
+
 // SetAge states how long ago the object was built, if it is part of a Batch. It must precede the start of the write.
 // With a precondition it needs no renewal, because it cannot replace a version that was stored meanwhile.
 func (w *Write) SetAge(now reactor.Instant, age time.Duration) {
