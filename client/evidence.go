@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"custody/internal/access/evidence"
+	"custody/internal/access/identity"
 	"custody/internal/access/sealing"
 	"custody/internal/protocol"
 )
@@ -31,11 +32,8 @@ type StoredEvidence struct {
 	encoded     []byte // Nil if the version has none.
 }
 
-// GetEvidenceArchive returns what checks the signatures of this archive. Like GetSigner, it serves the commands of this module.
-func (c *Client) GetEvidenceArchive() *evidence.Archive { return c.evidence }
-
-// GetSigner returns the key of the profile.
-func (c *Client) GetSigner() evidence.Signer { return c.session.GetIdentity() }
+// GetIdentity returns the credential of the profile. It serves the commands of this module.
+func (c *Client) GetIdentity() *identity.Identity { return c.session.GetIdentity() }
 
 // signObjects completes the objects, which must belong to one collection or to none.
 func (c *Client) signObjects(objects ...*sealedObject) {
@@ -45,7 +43,7 @@ func (c *Client) signObjects(objects ...*sealedObject) {
 		statement := evidence.Statement{Name: object.name, Size: object.header.Attributes.Size, SHA256: object.contentDigest}
 		unsigned = append(unsigned, &evidence.Evidence{Statement: statement})
 	}
-	c.evidence.SignStatements(c.GetSigner(), unsigned)
+	c.evidence.SignStatements(c.GetIdentity(), unsigned)
 	for index, object := range objects {
 		object.evidence = c.evidence.EncodeEvidence(unsigned[index])
 		object.completeItem()
@@ -92,7 +90,7 @@ func (r *Reader) receiveTrailer() {
 }
 
 // ReadClaim verifies the signature of the version, and returns nil if it has no evidence. It does not read
-// the contents, so **SHA256 is only what the depositor has claimed**. VerifyContents compares it.
+// the contents, so SHA256 is only what the depositor has claimed. VerifyContents compares it.
 func (r *Reader) ReadClaim() (*Deposit, error) {
 	stored, err := r.ReadStoredEvidence()
 	if err != nil || !r.HasEvidence {

@@ -27,6 +27,8 @@ If the archive cannot add parity, the command prints a warning and succeeds.
 The file of --metadata has a header row. Its column "path" names a file below DIRECTORY, "content-type" sets that, and any other is a metadata key.
 Nothing is stored if a row names no file. A document with other metadata counts as one with other contents.
 
+A directory with bagit.txt is a BagIt bag. It is stored whole, and only if it matches its manifests.
+
 To repair lost documents, pass --repair-only. Without it, the command also stores every document again that was deleted.`,
 		Example: "  custody import ./scans letters/1921",
 		Args:    cobra.ExactArgs(2),
@@ -56,6 +58,7 @@ To repair lost documents, pass --repair-only. Without it, the command also store
 	command.Flags().BoolVar(&options.NoWait, "no-wait", false, "return once the documents are stored, before parity protects them")
 	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace documents that have other contents; they keep their content type and metadata")
 	command.Flags().BoolVar(&options.RepairOnly, "repair-only", false, "store only the files whose documents are lost; --force then adds only those that are unrecovered or on unreachable peers")
+	command.Flags().BoolVar(&options.SkipBagCheck, "skip-bag-check", false, "store a bag without comparing it with its manifests")
 	command.Flags().BoolVar(&options.SkipLinks, "skip-links", false, skipLinksHelp)
 	return command
 }

@@ -24,7 +24,7 @@ const lossAdvice = "waiting does not help, so store the contents again from the 
 func newResearcherCommands(app *application) []*cobra.Command {
 	return []*cobra.Command{
 		newPutCommand(app), newGetCommand(app), newRemoveCommand(app), newImportCommand(app), newExportCommand(app),
-		newVerifyCommand(app), newListCommand(app), newStatCommand(app), newHistoryCommand(app),
+		newVerifyCommand(app), newAttestCommand(app), newCheckAttestationCommand(app), newListCommand(app), newStatCommand(app), newHistoryCommand(app),
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -152,10 +153,14 @@ func (j *treeJob) printFailure(path string, err error) {
 		code, class.exit = errorCode(client.GetCode(err).String()), exitFailure
 	}
 	j.recordClass(code, class.exit)
-	if j.app.isJSON {
-		_ = newJSONEncoder(j.bar).Encode(fileFailure{path, errorReport{Code: code, Message: err.Error()}})
+	j.app.printFileFailure(j.bar, path, code, err)
+}
+
+func (a *application) printFileFailure(destination io.Writer, path string, code errorCode, err error) {
+	if a.isJSON {
+		_ = newJSONEncoder(destination).Encode(fileFailure{path, errorReport{Code: code, Message: err.Error()}})
 	} else {
-		fmt.Fprintf(j.bar, "failed: %s: %s\n", escapeText(path), escapeText(err.Error()))
+		fmt.Fprintf(destination, "failed: %s: %s\n", escapeText(path), escapeText(err.Error()))
 	}
 }
 

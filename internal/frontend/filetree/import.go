@@ -17,6 +17,7 @@ import (
 
 	"custody/client"
 	"custody/internal/base/fsutil"
+	"custody/internal/frontend/fixity"
 	"custody/internal/protocol"
 )
 
@@ -42,6 +43,8 @@ type ImportOptions struct {
 	NoWait bool
 	// Metadata, if not nil, takes precedence over the attribute files of the tree.
 	Metadata *MetadataTable
+	// SkipBagCheck stores a BagIt bag without comparing it with its manifests.
+	SkipBagCheck bool
 }
 
 // Validate checks the options without network access.
@@ -62,6 +65,7 @@ type importer struct {
 	writer  *client.BulkWriter
 	checker *client.CopyChecker
 	tracker *Tracker
+	bag     *fixity.Tree // The files as checkBag has compared them, or nil.
 	// storesEveryFile makes the import compare no contents and ask no holder.
 	storesEveryFile bool
 	// replacesUnreachable makes the import store a file again although the holder of its document may return.
@@ -88,6 +92,9 @@ func Import(ctx context.Context, archive *client.Client, options ImportOptions, 
 	job.Overwrite, job.replacesUnreachable = options.Overwrite || job.storesEveryFile, options.Force
 	if !options.NoWait {
 		job.waiter = archive.NewProtectionWaiter()
+	}
+	if err := job.checkBag(ctx); err != nil {
+		return err
 	}
 	partitions := newPartitionedPaths(archive.GetGroupCount())
 	defer partitions.Close()
@@ -243,7 +250,7 @@ func (j *importer) importFile(ctx context.Context, item importItem, record *clie
 	}
 	defer file.Close()
 	status, err := file.Stat()
-	if err != nil {
+	if err = cmp.Or(err, j.bag.CheckUnmodified(item.Path, file)); err != nil {
 		return err
 	}
 	hasEqualContents := false

@@ -16,14 +16,16 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"custody/client"
+	"custody/internal/frontend/fixity"
 	"custody/internal/protocol"
 )
 
 // VerifyOptions are the parameters of Verify.
 type VerifyOptions struct {
 	Prefix    string
-	Directory string // The tree to compare the documents with, or empty.
-	SkipLinks bool   // A symbolic link in Directory is no failure.
+	Directory string           // The tree to compare the documents with, or empty.
+	SkipLinks bool             // A symbolic link in Directory is no failure.
+	Manifest  *fixity.Manifest // The checksums to compare the documents with, or nil. It excludes Directory.
 }
 
 type verifier struct {
@@ -55,7 +57,11 @@ func Verify(ctx context.Context, archive *client.Client, options VerifyOptions, 
 	}
 	ctx, stopJob := context.WithCancelCause(ctx)
 	defer stopJob(nil)
-	err := job.readDocuments(ctx, newBulkDownloader(ctx, archive, stopJob))
+	readDocuments := job.readDocuments
+	if job.Manifest != nil {
+		readDocuments = job.compareWithManifest
+	}
+	err := readDocuments(ctx, newBulkDownloader(ctx, archive, stopJob))
 	if err == nil && job.Directory != "" {
 		err = job.findAbsentFiles(ctx)
 	}
@@ -98,7 +104,7 @@ func (j *verifier) readDocuments(ctx context.Context, bulk *bulkDownloader) erro
 		bulk.queueRead(ctx, record, (*client.Reader).Verify, func(ctx context.Context, info client.Info, err error) {
 			_, relative := splitName(info.Name, j.Prefix)
 			if err != nil {
-				j.tracker.recordFailure(ctx, OutcomeUnreadable, info.Name, err)
+				j.tracker.recordFailure(ctx, classifyReadError(err), info.Name, err)
 			} else if outcome, err := j.compareWithFile(info, relative); outcome == OutcomeExtra && hasOtherSpellings(info.Name) {
 				j.unmatched.Store(info.Name, info)
 			} else {

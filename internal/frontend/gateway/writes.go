@@ -46,10 +46,13 @@ func (b *backend) CopyObject(ctx context.Context, sourceBucket, sourceKey, _, _ 
 		return gofakes3.CopyObjectResult{}, err
 	}
 	defer source.Close()
-	if source.Name == current.getName() {
-		current.replacedVersion = source.Version
-	}
 	options := newPutOptions(headers)
+	if source.Name == current.getName() { // A change of the metadata is no new deposit.
+		current.replacedVersion = source.Version
+		if options.Evidence, err = source.ReadStoredEvidence(); err != nil {
+			return gofakes3.CopyObjectResult{}, current.convertError(err)
+		}
+	}
 	options.ExpectedSize = source.Size
 	// The copy has no parts, so a composite checksum does not describe it.
 	options.Checksums = maps.Clone(source.Checksums)
