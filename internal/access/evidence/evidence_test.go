@@ -56,13 +56,15 @@ func TestSignatureBindsEveryField(t *testing.T) {
 		return func(e *Evidence) { archive.SignStatements(issueIdentity(authority, role, time.Hour), []*Evidence{e}) }
 	}
 	for name, change := range map[string]func(*Evidence){
-		"name":            func(e *Evidence) { e.Name = batch[1].Name },
-		"size":            func(e *Evidence) { e.Size++ },
-		"contents":        func(e *Evidence) { e.SHA256[31]++ },
-		"time":            func(e *Evidence) { e.DepositedAt = e.DepositedAt.Add(time.Millisecond) },
-		"path":            func(e *Evidence) { e.Path = e.Path[1:] },
-		"side":            func(e *Evidence) { e.LeftMask ^= 1 },
-		"depositor":       func(e *Evidence) { e.Certificate, _ = issueIdentity(authority, protocol.RoleWriter, time.Hour).SignMessage(nil) },
+		"name":     func(e *Evidence) { e.Name = batch[1].Name },
+		"size":     func(e *Evidence) { e.Size++ },
+		"contents": func(e *Evidence) { e.SHA256[31]++ },
+		"time":     func(e *Evidence) { e.DepositedAt = e.DepositedAt.Add(time.Millisecond) },
+		"path":     func(e *Evidence) { e.Path = e.Path[1:] },
+		"side":     func(e *Evidence) { e.LeftMask ^= 1 },
+		"depositor": func(e *Evidence) {
+			e.Certificate, _ = issueIdentity(authority, protocol.RoleWriter, time.Hour).SignMessage(nil)
+		},
 		"reader":          signWith(authority, protocol.RoleReader),
 		"peer":            signWith(authority, protocol.RolePeer),
 		"other authority": signWith(testassert.RequireValue(identity.CreateAuthority()), protocol.RoleWriter),
