@@ -150,8 +150,10 @@ func listSortedTokens(encoded []byte) (tokens []string) {
 func (m *Manifest) parseAttestation(source io.Reader) error {
 	decoder, signed := json.NewDecoder(source), sha256.New()
 	var header attestationHeader
-	if err := decodeLine(decoder, &header, signed); err != nil || header.Format != attestationFormat {
-		return fmt.Errorf("the first object is not the header of a %q: %w", attestationFormat, cmp.Or(err, errors.New("it has another format")))
+	if err := decodeLine(decoder, &header, signed); header.Format != attestationFormat && (err == nil || header.Format != "") {
+		return fmt.Errorf("the format is %.80q, expected %q", header.Format, attestationFormat)
+	} else if err != nil {
+		return fmt.Errorf("the header: %w", err)
 	}
 	for index := range header.DocumentCount {
 		document := &AttestedDocument{}
@@ -183,7 +185,7 @@ func (m *Manifest) verifySignatures(header *attestationHeader, digest evidence.D
 	archive := evidence.NewArchive(anchor)
 	attester, err := archive.VerifyDigest(attestationPrefix, digest, footer.Certificate, footer.Signature)
 	if err != nil {
-		return fmt.Errorf("the attestation was changed or forged: %w", err)
+		return err
 	}
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))

@@ -56,7 +56,9 @@ func readManifest(path string) (*Manifest, error) {
 	defer file.Close()
 	manifest, decoded := &Manifest{Path: path}, bufio.NewReader(transform.NewReader(file, textfile.NewDecoder()))
 	if start, _ := decoded.Peek(decoded.Size()); bytes.HasPrefix(bytes.TrimSpace(start), []byte("{")) {
-		err = manifest.parseAttestation(io.LimitReader(decoded, maxManifestSize))
+		if err = manifest.parseAttestation(io.LimitReader(decoded, maxManifestSize)); err != nil {
+			err = fmt.Errorf("it is not an unchanged file of 'custody attest': %w", err)
+		}
 	} else {
 		err = manifest.parseChecksums(decoded)
 	}
