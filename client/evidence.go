@@ -137,14 +137,14 @@ func (r *Reader) copyAllChunks(destination io.Writer) (int64, error) {
 	if r.chunks == nil || r.plaintext == nil {
 		return r.WriteTo(destination)
 	}
-	source := r.chunks.chunkSource
+	source, spans := r.chunks.chunkSource, slices.Clone(r.chunks.spans)
 	r.chunks.noWait = true
 	size, err := r.WriteTo(destination)
 	if _, isRangeError := errors.AsType[*RangeError](err); !isRangeError {
 		return size, err
 	}
 	_ = r.chunks.Close()
-	checker := newChunkReader(r.source.ctx, source, slices.Clone(r.chunks.spans))
+	checker := newChunkReader(r.source.ctx, source, spans[len(spans)-len(r.chunks.spans):]) // A damaged chunk counts whole.
 	defer checker.Close()
 	if err := checker.verifySpans(); err != nil {
 		return size, wrapError("get", r.Name, err)
