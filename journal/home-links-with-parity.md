@@ -16,7 +16,7 @@ A relay acknowledges the bytes of a splice whose other leg is dead, and only an 
 | Only a `Ping` | 5 | 5 in all 8 samples of 5 s |
 | Any call | 7, and 2 after 35 s | 0 from the second sample on |
 
-The peers that were missing before the split are another matter: the first sample uses the directory of the archive's start, in which new peers have no relay yet.
+The peers that seemed to be missing before the split were counted by the last sample of the warm-up, which is taken as the split begins.
 
 ## One slow source set the pace of a repair
 
@@ -38,3 +38,25 @@ In eight simulated nights on mixed uplinks, the writes that took over 6 s fell f
 
 All 55 writes above 6 s in four simulated nights were blocked by E5: with holders asleep, the stripe would not have survived its two fullest holders. Such a write waits until 4 to 8 shards have been read, so its time follows the length of its *stripe*: a document of 475 KB waited for one of 8 MB.
 Among 19 holders the two fullest have about six shards, so two sleepers suffice. From 100 peers on they have two. Filling earlier would cost the budget that `LazyMissingCount` saves, and was not tried.
+
+## Real runs with both changes
+
+Each ran once and alone, with `--seed 1 --verify 0.01`. There is no run without the changes under the same conditions, so the difference from [the first figures](parity-figures.md) is also the machine's, and that of seven witnesses.
+
+| Flags | Late packets | Result |
+|---|---|---|
+| `--links mixed --scenario split --epoch 30s --objects 1500` | 0.2% | None late. No spare copy or older transfer remained 36 s after the heal. |
+| `--links home --scenario night --epoch 30s --duration 3m --witnesses 7 --objects 2000 --writes 0.5` | 1.2% | None late. In the night: all reads, 97% of the writes within 6 s, and decoded reads 1.83 times as slow. Protected after 132 s. |
+| The same with `--objects 4000` and the default writes, a home's full load | 0.5% | None late. 99.6% of the reads, 85% of the writes, and **2.7** times as slow. Protected after **477 s**. |
+| `--links home --peers 16 --objects 9600 --duration 60s`, 83% of the goodput | 3.7% | The longest hold was **70.4 s** at a sample, and 74.1 s at its end. **No document was protected** after two epochs. |
+| `--links home --peers 16 --duration 60s --household-upload 0.25 --household-download 0.125` | 1.1% | 66.9 s, and **71.0 s** |
+
+The pacing of handoffs is unchanged, so the last two rows are no gain. They have fewer peers than the earlier ones.
+
+## What stands in the way
+
+- **The largest stripe decides when an import is protected.** After 450 s only 8 of 4,000 documents were unprotected: the last of 8 rows of 11.6 MB was still on its encoder. Such rows get what the documents leave of the uplink, and count a sixth in the encoder's load,
+  so it keeps receiving documents. Alone on the uplink they need 40 s. Counting them fully until they have left was not tried.
+- **A decoded read at full load** moves up to eight times the bytes over uplinks that carry half as much again, since a third of the peers sleep. It waits for the slowest of its sources, each of which confirms through the leader.
+  Choosing near or idle sources needs a knowledge of the holders that a client of a large archive lacks, and was not tried.
+- **Holds near the capacity.** The simulator has 64 s at 85%, so the rest is real TCP's. [Four attempts](paced-streams.md) have failed, and no further one was made.

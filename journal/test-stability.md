@@ -37,14 +37,14 @@ The file is now replaced by a rename. No limit, timing or assertion changed.
 
 ## A raid that destroyed nothing
 
-`bench --scenario raid --parity off` exited with 0 in two of three runs of its test, with every read answered. Without classes, each of the 4 groups keeps its 150 small documents in one or two batches,
-so 3 random victims among 23 peers usually held none. The scenarios that destroy peers now draw holders first.
+`bench --scenario raid --parity off` exited with 0 in two runs of its test. The one that was examined had answered every read, so its 3 victims among 23 peers held nothing.
+Without parity the raid follows the load at once, when the 150 documents of each of 4 groups are presumably still in the few batches of their stores. The scenarios that destroy peers now draw holders first.
 
 ## The suite took 28 minutes
 
 | Cause | Measurement | Change |
 |---|---|---|
-| Each mutation rebuilt the core's dependents and the simulator. | One build took 25 CPU-seconds, and a typical run 1 to 5. | One executable has 260 of the 265 simulator mutations, each as a second body of its function. That saves about 6,500 CPU-seconds. |
+| Each mutation rebuilt the core's dependents and the simulator. | One build took 25 CPU-seconds, and a typical run 1 to 5. | One executable has 260 of the 265 simulator mutations, each as a second body of its function. The stage fell from about 6 minutes to 161 s, on a busier machine. |
 | Long scripts started in the order of their files, and shared their core with hundreds of seed workers. | Random seeds need about 1,800 CPU-seconds, a minute on 32 cores, yet the package took 880 s. | All tests start at once, and a run holds one of `GOMAXPROCS` slots. |
 | The simulator and the model checker competed with the real processes. | Without them the real processes take 500 s, and left 45% of the CPU time idle at one sample. | They run with `SCHED_IDLE`. |
 | The race stages mostly wait. | | The mutations run beside them. |
