@@ -141,16 +141,17 @@ func TestBenchScenariosReportTheirFigures(t *testing.T) {
 		bench.ScenarioDailyCycle:  "day_reads_answered_percent",
 		bench.ScenarioParityCost:  "network_bytes_over_no_parity",
 		bench.ScenarioLonePuts:    "lone_puts_seconds",
+		bench.ScenarioSparse:      "cpu_milliseconds_per_transfer",
 	} {
 		t.Run(string(scenario), func(t *testing.T) {
 			t.Parallel()
 			testcluster.ReservePeers(t, 16)
 			arguments := []string{"--scenario", string(scenario), "--peers", "12", "--epoch", "5s", "--duration", "8s"}
 			// Each group has batches of 16 classes with parity, which 16 groups cannot rotate in 5 s beside the other tests.
-			if slices.Contains([]bench.ScenarioName{bench.ScenarioDailyCycle, bench.ScenarioParityCost, bench.ScenarioLonePuts}, scenario) {
+			if slices.Contains([]bench.ScenarioName{bench.ScenarioDailyCycle, bench.ScenarioParityCost, bench.ScenarioLonePuts, bench.ScenarioSparse}, scenario) {
 				arguments = append(arguments, "--groups", "2")
 			} else {
-				arguments = append(arguments, "--groups", "16", "--parity", "off")
+				arguments = append(arguments, "--groups", "4")
 			}
 			output := testcluster.NewCommand(t, slices.Concat(harness.SmallBenchArguments, arguments)...).WaitForOutput().ExpectExitCode(0)
 			report := testcluster.ParseJSON[bench.Report](output)
