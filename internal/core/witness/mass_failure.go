@@ -20,17 +20,11 @@ const (
 	massRepairInterval  = 300 * time.Millisecond
 	// urgentRepairInterval applies to a group that would not survive another failure.
 	urgentRepairInterval = massRepairInterval / 10
-	// A storm takes a witness from most groups. Those that keep ampleVoterCount voters release it at once, and recruit
-	// its successor urgentRepairInterval apart, so that their snapshots do not all compete with the first documents.
-	ampleVoterCount = 5
 )
 
 type massFailureState struct {
 	isDetected       bool
 	unreachableSince reactor.Instant // Of the worst voter, if its reason is removalReasonUnreachable.
-	// hasShortage means that since shortSince a voter is in danger or lacking, and none has a worse reason to leave.
-	hasShortage bool
-	shortSince  reactor.Instant
 }
 
 // detectMassFailure keeps its result until every voter answers, because suspicions expire.
@@ -55,18 +49,4 @@ func (r *repairer) awaitsRepairSlot(voters voterSet) bool {
 	}
 	return r.massFailure.isDetected && r.reactor.GetNow()-r.massFailure.unreachableSince < time.Duration(r.group%massRepairSlotCount)*interval &&
 		!slices.ContainsFunc(voters, func(voter voterFacts) bool { return r.table.Peers.IsEvacuating(voter.Peer) })
-}
-
-func (r *repairer) trackShortage(worst voterFacts, isShort bool) {
-	state := &r.massFailure
-	if !state.hasShortage {
-		state.shortSince = r.reactor.GetNow()
-	}
-	state.hasShortage = worst.isEvacuating() && worst.isInDanger || worst.reason == removalReasonNone && isShort
-}
-
-func (r *repairer) awaitsStormSlot(voters voterSet) bool {
-	staying := voters.filterVoters(func(voter voterFacts) bool { return voter.isResponsive && voter.reason == removalReasonNone })
-	return r.massFailure.hasShortage && len(staying) >= ampleVoterCount &&
-		r.reactor.GetNow()-r.massFailure.shortSince < time.Duration(r.group%massRepairSlotCount)*urgentRepairInterval
 }
