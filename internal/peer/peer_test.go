@@ -34,6 +34,9 @@ func TestHeapTunerBridgesPeriodsWithoutATransfer(t *testing.T) {
 			t.Errorf("percent is %d one period after a transfer, expected more than %d", percent, minGCPercent)
 		}
 	}
+	if percent, limit := tuner.chooseGCPercent(100*liveBytes, liveBytes), 100*maxAveragedBytes/liveBytes; percent > limit {
+		t.Errorf("percent is %d after a single burst, expected at most %d", percent, limit)
+	}
 	if percent := tuner.chooseGCPercent(100*liveBytes, liveBytes); percent != maxGCPercent {
 		t.Errorf("percent is %d under load, expected %d", percent, maxGCPercent)
 	}

@@ -17,11 +17,13 @@ const (
 	maxAveragedBytes    = 8 << 20
 )
 
-// heapTuner lets the heap grow by what the process allocated in the last period. A quiet peer
+// heapTuner lets the heap grow by what the process allocated in each of the last two periods. A quiet peer
 // therefore stays near its live heap, and a busy one spends memory to collect less often.
 // A moving average covers a peer whose transfers come about once a period, so that many periods have none.
+// A single burst, such as a snapshot, raises the limit no further, because it is over by then.
 type heapTuner struct {
 	allocatedBytes uint64 // Cumulative, at the last call.
+	previousBytes  uint64 // The allocation of the period before the last.
 	averagedBytes  uint64 // averagedPeriodCount times the moving average of a period's allocation.
 	gcPercent      int
 	hasHadBurst    bool // Since the last release of memory.
@@ -55,6 +57,7 @@ func (t *heapTuner) takeBurstEnd() (hasEnded bool) {
 // chooseGCPercent rounds to steps, because each change stops the world.
 func (t *heapTuner) chooseGCPercent(recentBytes, liveBytes uint64) int {
 	t.averagedBytes = min(t.averagedBytes-t.averagedBytes/averagedPeriodCount+recentBytes, maxAveragedBytes)
-	percent := min(100*max(recentBytes, t.averagedBytes, minGrowthBytes)/max(liveBytes, 1), maxGCPercent)
+	percent := min(100*max(min(recentBytes, t.previousBytes), t.averagedBytes, minGrowthBytes)/max(liveBytes, 1), maxGCPercent)
+	t.previousBytes = recentBytes
 	return max(int(percent)/gcPercentStep, 1) * gcPercentStep
 }
