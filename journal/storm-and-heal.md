@@ -14,9 +14,14 @@ The machine's speed varied by a factor of two, so each row is one run with its s
 | Build, with all changes above it | Steady CPU | Storm, first 10 s: handshakes for reads; reads answered | Split: handshakes; columns sent | 10 to 40 s after the heal: handshakes; reads answered |
 |---|---|---|---|---|
 | `0d460566` | 0.39% | 5.3; 94% | 25.7; 213 | 37.6; 57% |
-| 1 | 0.74% | 5.3; 83% | 9.7; 60 | 20.3; 92% |
-| 2, the first half of 3, and larger batches | 0.58% | 4.5; 79% | 11.5; 80 | 17.3; 96% |
-| 3 to 7, beside another process on half the cores | 0.48% | 2.3; 97% | 13.7; 85 | 18.3; 96% |
+| 1 | 0.74% | 5.3; 83% | 7.9; 52 | 20.3; 92% |
+| 2, the first half of 3, and larger batches | 0.58% | 4.5; 79% | 9.6; 66 | 17.3; 96% |
+| 3 to 7, beside another process on half the cores | 0.48% | 2.3; 97% | 10.8; 73 | 18.3; 96% |
+| 8, on cores of its own | 0.52% | 1.7; 99.9% | 11.0; 79 | 13.8; 98.1% |
+| 9, and spread recruitments | 0.54% | 1.4; 99.5% | | 16.8; 98.0% |
+| 10, and a gentler alert instead | 0.56% | 2.0; 97.5% | | 12.7; 98.9% |
+
+In the second to fourth row, the split's counts omit its first 15 s. From the third row on, the builds also have other changes that make a transfer and a status cheaper.
 
 ## Changes
 
@@ -31,9 +36,22 @@ The machine's speed varied by a factor of two, so each row is one run with its s
    A client that repeats a comparison of views adds 32 peers of its table to its contacts, instead of about 200. Only the contacts are promised. Views fell from 470 to 294 in the split.
 7. **The backlog of a heal** is spread over up to 36 s instead of 12, as far as half of each document's grace period remains.
 
-Changes 4, 5 and 7 act on counts that grow with the archive, and these runs do not separate them.
+8. **Two false signs of congestion are gone.** The reply to a probe waits for a third peer, and counted as latency. And each rare reply renewed the average that one long pause had left.
+9. **The heap's limit follows two periods of allocation,** so a snapshot no longer raises it. The largest peer had 142 and 139 MB, against 149 to 200 in the five earlier runs.
+10. **After a heal a client pings a holder before it decodes,** unless a witness lists it. The first 10 s answered 60% of the reads, against 31 to 43% in the earlier runs with changes 1 to 3.
+
+These runs do not separate changes 4, 5 and 7, which act on counts that grow with the archive. Among 100 simulated peers with a change every 0.4 s, change 5 cuts a peer's messages from 11.6 to 5.0 a second.
 
 ## Rejected
 
+- **Spreading the recruitments of a storm over 30 s** (`759477b3` has it) gained nothing. The paced handoffs took the freed time, and the last disk was empty after 32 s instead of 26.
+- **A gentler alert,** with twice the gain and half the speed of its start, was worse: 42 s, and a read p99 of 4.6 s instead of 2.4. That storm replaced 35 witnesses in its first 15 s, which no pace covers. The two were not tried together.
 - Postponing rotation during a storm would free a third of the transfers, but spends the grace period just when it is needed.
 - Omitting alerted peers from the samples of leases would spare the larger side of a split its comparisons of views. But with most peers alerted, a few revoked ones would be a majority of their own samples.
+
+## What stands in the way
+
+The best storm answered 99.95% of the reads, but with a p99 of 2.4 s and a two-copy p99 of 5.8 s, and a heal still saturates the cores for 15 s.
+The steady state takes 35 to 45% of them, and the storm's work about 65 core-seconds more, so these cores cannot finish it in less than 26 s, and every pace near that queues.
+Peers that share a processor cannot give a read priority over another process. A storm's profile has no item above 15%: handshakes, snapshots, objects, and messages take about a tenth each.
+In a heal, handshakes take 26%, and a third of them renew leases. A snapshot passes through four buffers of its size, which keeps the largest peer above 128 MB.

@@ -134,9 +134,11 @@ func (c *Client) isAbsentOrSuspect(peer protocol.PeerID) bool {
 }
 
 // isStillAbsent is isAbsent for a peer that has not answered recently. The listing of one that has is probably outdated.
+// After a heal, so is the failure of one that no witness lists, and its ping costs far less than a decoding read.
 func (c *Client) isStillAbsent(peer protocol.PeerID) bool {
 	evidence, now := c.absences[peer], c.reactor.GetNow()
-	return c.isAbsent(peer) && (evidence.returnedUntil <= now || evidence.failedUntil != 0)
+	hasProbablyReturned := now < c.healingUntil && evidence.listedUntil == 0
+	return c.isAbsent(peer) && (evidence.returnedUntil <= now || evidence.failedUntil != 0) && !hasProbablyReturned
 }
 
 // getPresenceWait returns how long callers wait for a ping that was sent at requestedAt.
