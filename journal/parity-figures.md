@@ -41,6 +41,8 @@ Three choices in the scenarios:
 
 **`daily-cycle`**, on disk, with `--peers 100 --witnesses 7 --groups 4 --objects 20000 --epoch 60s --reads 100 --writes 1`: 20 of 49,000 reads were refused, none for lack of a majority, and the audit was clean. 8 of 489 writes were refused, and the one that the report shows waited for a fill.
 No code was changed for it. The one refused read that the report shows was of a document without a stripe. With the default 3,000 reads a second, four cores were saturated, and I stopped that run.
+With `--objects 4000 --reads 100` and the default 30 writes a second, it answered **93.3%**. 2,240 refusals were for lack of a majority, which one group lacked at samples from 270 to 415 s. I did not trace why repair fell behind; a test run shared the cores until about 190 s.
+The other 1,003 were of absent holders. 731 documents had no protection at the end, so at that turnover many sleep before they have a stripe.
 
 **Small groups**, in the simulator: one group, 24 peers, lognormal documents that arrive singly over 3 epochs. The bound packs them sorted by size, ignoring classes.
 

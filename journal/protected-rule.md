@@ -5,7 +5,8 @@
 | Option | Result |
 |---|---|
 | Six holders and the measured spread, everywhere | One absent peer of six would make a whole archive "unprotected", although every stripe survives a further loss. |
-| Only the measured spread, without lost shards | Chosen. It is true at the time of each answer. Six holders remain the size below which a client does not wait, because rotation then spreads a stripe by chance. |
+| The measured spread, without lost shards | Built and reverted. A stripe that awaited its repair made `TestEveryReadDecodesWhenItsHolderFails` fail in `ls` and in `import --repair-only`. `tolerated_loss_count` shows that state. |
+| Only the spread of the recorded shards | Chosen. Six holders remain the size below which a client does not wait, because rotation then spreads a stripe by chance. |
 
 `weak_count` is the part that has an established stripe. Waiting does not help those at once, and tests with four holders need the difference.
 The count costs a second measurement only for a stripe whose available shards do not suffice.

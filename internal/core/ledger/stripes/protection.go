@@ -189,13 +189,14 @@ func (t *Table) SurvivesAnyHolder(document *records.Object) bool {
 	return false
 }
 
-// isProtecting reports whether a stripe is established, and decodes without its lost shards and any one holder. A holder that is only away still counts.
+// isProtecting reports whether a stripe is established, can still decode, and has enough recorded shards without any one holder.
+// Shards that await a repair still count, so that a waiting client does not take that repair for a lasting obstacle.
 func (s *Stripe) isProtecting(t *Table) bool {
-	if !s.IsEstablished {
+	if !s.IsEstablished || s.IsLost() {
 		return false
 	}
 	var shards spread
-	shards.measureShards(t, s, s.Members&^s.LostMembers&^s.UnrecoveredMembers, s.Rows&^s.LostRows)
+	shards.measureShards(t, s, s.Members, s.Rows)
 	return shards.survivesAnyHolder()
 }
 
