@@ -60,3 +60,7 @@ The pacing of handoffs is unchanged, so the last two rows are no gain. They have
 - **A decoded read at full load** moves up to eight times the bytes over uplinks that carry half as much again, since a third of the peers sleep. It waits for the slowest of its sources, each of which confirms through the leader.
   Choosing near or idle sources needs a knowledge of the holders that a client of a large archive lacks, and was not tried.
 - **Holds near the capacity.** The simulator has 64 s at 85%, so the rest is real TCP's. [Four attempts](paced-streams.md) have failed, and no further one was made.
+
+## A decodable stripe was never repaired
+
+Seed 541 of `TestParityRescueSeeds` left a stripe with 8 shards in 7 slots: one slot had its member and a parity object. The ledger counts shards and the planner counted slots, so it took the stripe for undecodable. It now counts both.

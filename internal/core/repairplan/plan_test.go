@@ -368,3 +368,13 @@ func TestStoredBytesAfterRestriping(t *testing.T) {
 		}
 	}
 }
+
+// A member and the parity object of its slot are independent shards, so three slots can decode four columns.
+func TestStripeThatNeedsBothShardsOfASlotIsRepaired(t *testing.T) {
+	for slots, expected := range map[string]bool{"SDPXYYYYYYYY": true, "DDPXYYYYYYYY": false} {
+		stripe := parseStripe(1, slots)
+		if job, isNeeded := stripe.PlanRepair(); isNeeded != expected || isNeeded && len(job.Documents) != 1 {
+			t.Errorf("stripe %s has the job %+v and isNeeded %t, expected %t and the rebuild of its lost member", slots, job, isNeeded, expected)
+		}
+	}
+}

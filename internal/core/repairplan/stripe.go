@@ -74,6 +74,7 @@ type health struct {
 	lost    protocol.SlotSet // Of missing, those whose shards will not return.
 	rebuilt protocol.SlotSet // They have a member that is due for a rebuild.
 	surplus protocol.SlotSet // They have a parity object beside an available member.
+	doubled protocol.SlotSet // Both their member and their parity object are available, which are two shards.
 	blocked protocol.SlotSet // They have an available member whose write awaits a fill, or probably will.
 	exposed protocol.SlotSet // Of blocked, those without an available parity object.
 }
@@ -90,6 +91,9 @@ func (s *Stripe) getHealth() (h health) {
 	isBulkWrite := s.BlockedSlots.CountSlots() > 1
 	for slot := range s.UsedSlots.IterateSlots() {
 		member, row := members[slot], s.Rows[slot]
+		if member == ShardAvailable && row == ShardAvailable {
+			h.doubled.AddSlot(slot)
+		}
 		switch {
 		case member == ShardAvailable && (isBulkWrite || s.BlockedSlots.HasSlot(slot)):
 			h.blocked.AddSlot(slot)
@@ -113,7 +117,7 @@ func (s *Stripe) getHealth() (h health) {
 
 // countSpareShards returns a negative number if the stripe cannot decode.
 func (s *Stripe) countSpareShards(h health) int {
-	return s.UsedSlots.CountSlots() - h.missing.CountSlots() - s.ColumnCount
+	return s.UsedSlots.CountSlots() - h.missing.CountSlots() + h.doubled.CountSlots() - s.ColumnCount
 }
 
 // needsFill reports whether the missing slots may not wait for their holders. The slot of a rebuilt member is refilled by that rebuild.
