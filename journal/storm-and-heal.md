@@ -18,8 +18,8 @@ The machine's speed varied by a factor of two, so each row is one run with its s
 | 2, the first half of 3, and larger batches | 0.58% | 4.5; 79% | 9.6; 66 | 17.3; 96% |
 | 3 to 7, beside another process on half the cores | 0.48% | 2.3; 97% | 10.8; 73 | 18.3; 96% |
 | 8, on cores of its own | 0.52% | 1.7; 99.9% | 11.0; 79 | 13.8; 98.1% |
-| 9, and spread recruitments | 0.54% | 1.4; 99.5% | | 16.8; 98.0% |
-| 10, and a gentler alert instead | 0.56% | 2.0; 97.5% | | 12.7; 98.9% |
+| 9, and 11 over 30 s | 0.54% | 1.4; 99.5% | | 16.8; 98.0% |
+| 10, and a gentler alert instead of 11 | 0.56% | 2.0; 97.5% | | 12.7; 98.9% |
 
 In the second to fourth row, the split's counts omit its first 15 s. From the third row on, the builds also have other changes that make a transfer and a status cheaper.
 
@@ -42,10 +42,19 @@ In the second to fourth row, the split's counts omit its first 15 s. From the th
 
 These runs do not separate changes 4, 5 and 7, which act on counts that grow with the archive. Among 100 simulated peers with a change every 0.4 s, change 5 cuts a peer's messages from 11.6 to 5.0 a second.
 
+## After the second run at full scale
+
+With changes 1 to 8 the archive no longer collapsed: 91% of the reads were answered in the storm's first 40 s, 86% from 10 to 40 s after the heal, and 99% then. But snapshots were half of the bytes of all messages,
+documents needed 56 s, and the split replaced about 1,000 witnesses. **The gains of the next changes are not measured,** because 20 groups do not show them.
+
+11. **A group that keeps five voters recruits within a minute, in its own slot.** Among 240 peers that gained nothing, and was reverted once: the paced handoffs took the freed time, and the last disk needed 32 s instead of 26. At full scale the documents wait for that time.
+12. **A slow learner no longer limits evacuations.** It allowed four uncommitted commands, and in a storm most groups have one.
+13. **Repairs after a mass failure begin a minute later** among 1,024 groups, so a split of 70 s replaces nobody. After a real loss of a sixth, about 80 groups have no spare voter.
+    At 5% churn an hour, that minute costs 0.3 of them their majority, beside about 17 that lose it at once.
+
 ## Rejected
 
-- **Spreading the recruitments of a storm over 30 s** (`759477b3` has it) gained nothing. The paced handoffs took the freed time, and the last disk was empty after 32 s instead of 26.
-- **A gentler alert,** with twice the gain and half the speed of its start, was worse: 42 s, and a read p99 of 4.6 s instead of 2.4. That storm replaced 35 witnesses in its first 15 s, which no pace covers. The two were not tried together.
+- **A gentler alert,** with twice the gain and half the speed of its start, was worse: 42 s, and a read p99 of 4.6 s instead of 2.4. That storm replaced 35 witnesses in its first 15 s, which no pace covers. It was not tried with change 11.
 - Postponing rotation during a storm would free a third of the transfers, but spends the grace period just when it is needed.
 - Omitting alerted peers from the samples of leases would spare the larger side of a split its comparisons of views. But with most peers alerted, a few revoked ones would be a majority of their own samples.
 

@@ -1,10 +1,13 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/protocol"
+	"custody/test/simulator/simnet"
+	"custody/test/testassert"
 )
 
 // cutOffHolderCount is enough for a mass failure, whereas fewer than half as many marks may precede its detection.
@@ -93,4 +96,27 @@ func TestReadsDialNoWitnessWhileEveryReplyIsLate(t *testing.T) {
 		}
 		c.Intercept = nil
 	})
+}
+
+func TestStormReleasesWitnessesAtOnceAndSpreadsTheirSuccessors(t *testing.T) {
+	t.Parallel()
+	testassert.SkipIfShort(t)
+	size := shape{peerCount: 24, groupCount: 300, witnessCount: 7, objectCount: 1, clientCount: 1, epoch: 10 * time.Minute}
+	result := runScenario(*firstSeed, getTraceOutput(), func(*simnet.World) shape { return size }, func(c *cluster) {
+		c.RunFor(10 * time.Second)
+		alerted := c.hosts[0]
+		seats := slices.DeleteFunc(c.archive.ListGroupIDs(), func(group protocol.GroupID) bool { return !c.isWitness(alerted, group) })
+		countShortGroups := func() int {
+			return len(slices.DeleteFunc(slices.Clone(seats), func(group protocol.GroupID) bool {
+				return len(c.listHosts(func(h *host) bool { return h != alerted && c.isWitness(h, group) })) >= size.witnessCount
+			}))
+		}
+		c.issueOrder(protocol.Order{Kind: protocol.OrderAlert, Peers: []protocol.PeerID{alerted.record.ID}})
+		c.waitForCondition(8*time.Second, "the alerted peer has no seat", func() bool {
+			return !slices.ContainsFunc(seats, func(group protocol.GroupID) bool { return c.isWitness(alerted, group) })
+		})
+		c.assertTrue(countShortGroups() > len(seats)/4, "%d of %d groups await a successor, expected over a quarter", countShortGroups(), len(seats))
+		c.waitForCondition(30*time.Second, "every group has a successor", func() bool { return countShortGroups() == 0 })
+	})
+	testassert.RequireNoError(t, result.Err)
 }

@@ -169,9 +169,9 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 			reply(err)
 			return
 		}
-		limit = l.getPrepareLimit()
+		limit = maxPrepareProposalCount // An evacuation precedes a learner, of which most groups have one in a storm.
 		if !request.IsRescue && !l.table.Peers.IsEvacuating(caller.ID) {
-			limit = min(limit, l.leader.GetLedger().GetTransfers().GetFreeTransferCount())
+			limit = min(l.getPrepareLimit(), l.leader.GetLedger().GetTransfers().GetFreeTransferCount())
 		}
 		l.placer.recordBatch(request.Receiver, request.Copies[0].Object, len(request.Copies))
 		command = l.checker.verifier.admitAbortedCopies(*l.leader.GetLedger().GetRecovery().ResolveRescueAliases(request))

@@ -20,11 +20,20 @@ const (
 	massRepairInterval  = 300 * time.Millisecond
 	// urgentRepairInterval applies to a group that would not survive another failure.
 	urgentRepairInterval = massRepairInterval / 10
+	// The first slot follows a delay of groupDelay for each group of the archive, which is a minute at the default number.
+	// A 60/40 split leaves half of the groups of seven without a spare voter, and most splits have healed by then.
+	groupDelay = 60 * time.Millisecond
+	// A storm takes a witness from most groups. Those that keep ampleVoterCount voters release it at once, and recruit
+	// its successor groupDelay apart, so that their snapshots do not all compete with the first documents.
+	ampleVoterCount = 5
 )
 
 type massFailureState struct {
 	isDetected       bool
 	unreachableSince reactor.Instant // Of the worst voter, if its reason is removalReasonUnreachable.
+	// hasShortage means that since shortSince a voter is in danger or lacking, and none has a worse reason to leave.
+	hasShortage bool
+	shortSince  reactor.Instant
 }
 
 // detectMassFailure keeps its result until every voter answers, because suspicions expire.
@@ -47,6 +56,22 @@ func (r *repairer) awaitsRepairSlot(voters voterSet) bool {
 	if voters.countSpareVoters() <= 0 {
 		interval = urgentRepairInterval
 	}
-	return r.massFailure.isDetected && r.reactor.GetNow()-r.massFailure.unreachableSince < time.Duration(r.group%massRepairSlotCount)*interval &&
+	slot := r.group % massRepairSlotCount
+	minDelay := time.Duration(min(r.table.GetArchive().GroupCount, massRepairSlotCount))*groupDelay + time.Duration(slot)*urgentRepairInterval
+	return r.massFailure.isDetected && r.reactor.GetNow()-r.massFailure.unreachableSince < max(time.Duration(slot)*interval, minDelay) &&
 		!slices.ContainsFunc(voters, func(voter voterFacts) bool { return r.table.Peers.IsEvacuating(voter.Peer) })
+}
+
+func (r *repairer) trackShortage(worst voterFacts, isShort bool) {
+	state := &r.massFailure
+	if !state.hasShortage {
+		state.shortSince = r.reactor.GetNow()
+	}
+	state.hasShortage = worst.isEvacuating() && worst.isInDanger || worst.reason == removalReasonNone && isShort
+}
+
+func (r *repairer) awaitsStormSlot(voters voterSet) bool {
+	staying := voters.filterVoters(func(voter voterFacts) bool { return voter.isResponsive && voter.reason == removalReasonNone })
+	return r.massFailure.hasShortage && len(staying) >= ampleVoterCount &&
+		r.reactor.GetNow()-r.massFailure.shortSince < time.Duration(r.group%massRepairSlotCount)*groupDelay
 }

@@ -80,12 +80,14 @@ func (r *repairer) repairGroup() {
 	worst, isShort := voters.findWorst(), len(voters) < targetCount
 	needsReplacement := worst.reason > removalReasonMoved
 	r.detectMassFailure(worst)
+	r.trackShortage(worst, isShort)
 	switch {
 	case isRemovalDue:
 		r.removeVoter(removed.Member)
 	case learnerIndex >= 0:
 		r.advanceLearner(members[learnerIndex], voters, needsReplacement || isShort)
 	case worst.reason == removalReasonUnreachable && r.awaitsRepairSlot(voters):
+	case r.awaitsStormSlot(voters):
 	case (needsReplacement || isShort) && r.isRecruitmentBlocked(voters) && r.rotateLeadership():
 	case needsReplacement:
 		r.recruitWitness(r.planReplacement(voters, worst))
