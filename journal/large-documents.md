@@ -42,3 +42,8 @@ A run lasts about 27 s, so its start and its last chunks, which cannot use many 
 each byte for the part's ETag, the chunk's fingerprint and its digest, twice more on the holder, and twice after the read back, while the peers compute its parity. No profile was taken.
 
 An idle archive stored 1 GiB with 33 stripes, in 2.04 times its bytes. Under a kill every 9 s, with an epoch of a minute on saturated cores, 8 GiB reached 3.3 times its bytes on the disks.
+
+## Clients of `c229af4`
+
+They call a manifest corrupt and advise `rm --object-id`, which works. Their `GroupRequest` has one field fewer, so witnesses can refuse them. Refusing them in every finalized archive would have stopped clients that work.
+The first attempt checked only at the witness that the client reaches, and the real binary still read the manifest: a follower that has not applied the commit forwards the request, and encodes it with the new field. The mark now travels with the request.

@@ -5,6 +5,13 @@ import "github.com/tinylib/msgp/msgp"
 // This file has what only peers of FormatBase need: they combine several purposes in one message, and check capability flags.
 // It can be deleted once neither those peers nor their witness logs are supported.
 
+// ErrBaseClient refuses a client of FormatBase, which reports a manifest or a document of a collection as corrupt, and advises deleting it.
+var ErrBaseClient = NewError(CodeIneligible,
+	"this release of custody cannot use collections or documents above 64 MiB, which the archive has: nothing is damaged, so upgrade custody on this machine")
+
+// IsBaseClientRefusal reports whether err is a decoded ErrBaseClient.
+func IsBaseClientRefusal(err error) bool { return err != nil && err.Error() == ErrBaseClient.Message }
+
 // ReplyConverter translates the reply to a translated request. It passes an Error and nil on unchanged.
 type ReplyConverter func(Message) Message
 

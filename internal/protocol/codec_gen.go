@@ -7672,8 +7672,8 @@ func (z GroupPosition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o, err = z.Origin.MarshalMsg(o)
 	if err != nil {
@@ -7689,6 +7689,12 @@ func (z *GroupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.KnownRoute))
 	o = msgp.AppendBool(o, z.MayProxy)
 	o = msgp.AppendBool(o, z.AwaitsLeader)
+	o, err = z.IsVersioned.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "IsVersioned")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsForBaseClient)
 	return
 }
 
@@ -7765,6 +7771,22 @@ func (z *GroupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.IsVersioned.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsVersioned")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsForBaseClient, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsForBaseClient")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7779,7 +7801,7 @@ func (z *GroupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GroupRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Origin.Msgsize() + z.Body.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + z.Origin.Msgsize() + z.Body.Msgsize() + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.IsVersioned.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -22,6 +22,14 @@ type GroupRequest struct {
 	MayProxy bool
 	// AwaitsLeader asks a witness without a leader to delay its refusal until it knows one, so that the caller need not poll.
 	AwaitsLeader bool
+	// IsVersioned is false only in a decoded request of FormatBase. A peer that passes on such a request of a client sets IsForBaseClient.
+	IsVersioned     AlwaysTrue
+	IsForBaseClient bool
+}
+
+// IsFromBaseClient reports whether a request that was decoded from sender originates from a client of FormatBase.
+func (r *GroupRequest) IsFromBaseClient(sender Caller) bool {
+	return r.IsForBaseClient || !bool(r.IsVersioned) && sender.Role != RolePeer
 }
 
 // GroupResponse is the reply to GroupRequest. Body may be an Error.

@@ -157,9 +157,12 @@ func (m *Monitor) proxyRequest(request reactor.Request, origin protocol.Caller, 
 	}
 	m.proxiedCount++
 	proxied := protocol.GroupRequest{Group: message.Group, Origin: origin, Body: message.Body, Timeout: min(message.Timeout, maxProxyTimeout)}
+	proxied.IsForBaseClient = message.IsFromBaseClient(request.Caller)
 	m.router.SendRequest(proxied, func(body protocol.Message, err error) {
 		m.proxiedCount--
-		if err != nil {
+		if protocol.IsBaseClientRefusal(err) {
+			body = protocol.ErrBaseClient
+		} else if err != nil {
 			// The text of a failed dial has an address.
 			body = protocol.NewError(protocol.GetCode(err), "group %d refused the request: %s", message.Group, protocol.GetCode(err))
 		}

@@ -14,7 +14,11 @@ type replyFunc func(protocol.Message)
 func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.GroupRequest) {
 	replica := s.host.GetReplica(message.Group)
 	caller, isForwarded := request.Caller, message.Origin != protocol.Caller{}
+	isFromBaseClient := message.IsFromBaseClient(request.Caller)
 	reply := func(body protocol.Message) {
+		if isFromBaseClient && listsManifest(body) {
+			body = protocol.ErrBaseClient
+		}
 		protocol.RestrictReply(caller, body, s.table.GetArchive().GroupCount)
 		response := &protocol.GroupResponse{Route: s.table.Routes.GetGroupConfig(message.Group), Body: protocol.Operation{Message: body}}
 		if replica != nil {
@@ -40,6 +44,10 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 		reply(denial)
 		return
 	}
+	if isFromBaseClient && isBeyondBaseClient(getLedger(replica), message.Body.Message) {
+		reply(protocol.ErrBaseClient)
+		return
+	}
 	if answer := s.answerLocally(replica, caller, message.Body.Message); answer != nil {
 		reply(answer)
 		return
@@ -55,6 +63,7 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 	default:
 		forwarded := *message
 		forwarded.Origin, forwarded.Timeout = caller, limitTimeout(message, s.reactor.ScalePeerTimeout(leader, timing.GroupRequestTimeout))
+		forwarded.IsForBaseClient = isFromBaseClient
 		s.forwarder.forwardRequest(replica, leader, &forwarded, request, reply)
 	}
 }
