@@ -27,6 +27,9 @@ func (c *Client) Delete(ctx context.Context, name string, options DeleteOptions)
 
 // DeleteByID is Delete for an object whose name is unknown, such as one whose header a recovery could not read.
 func (c *Client) DeleteByID(ctx context.Context, id ObjectID, options DeleteOptions) error {
+	if id.IsChunk() { // The group's refusal of a command would leave its outcome unknown.
+		return wrapError("delete", id.String(), protocol.NewError(CodeInvalid, "the object is a chunk, which only the delete of its document removes"))
+	}
 	object := target{name: id.String(), id: id, group: id.GetGroup(c.groupCount)}
 	return wrapError("delete", object.name, c.deleteObject(ctx, object, options))
 }
