@@ -103,7 +103,7 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 	workers.Wait()
 	job.reader.finishReads(ctx)
 	job.syncs.drainQueue()
-	return cmp.Or(context.Cause(ctx), job.writeAttributeFiles(), job.finishDirectories(ctx, ctx.Err() == nil && err == nil), err)
+	return cmp.Or(context.Cause(ctx), job.writeAttributeFiles(), job.finishDirectories(ctx, ctx.Err() == nil && err == nil), err, tracker.checkOutcomes(ctx))
 }
 
 func (j *exporter) listDocuments(ctx context.Context, documents chan<- client.Record) error {

@@ -121,7 +121,7 @@ func (j *importer) importItems(ctx context.Context, partitions *partitionedPaths
 	}
 	err := workers.Wait()
 	j.writer.Flush()
-	return errors.Join(err, ctx.Err())
+	return cmp.Or(errors.Join(err, ctx.Err()), j.tracker.checkOutcomes(ctx))
 }
 
 func (j *importer) importGroup(ctx context.Context, group client.GroupID, items []importItem) {

@@ -109,7 +109,13 @@ func (j *importer) restoreDocuments(ctx context.Context, partitions *partitioned
 	repair.tracker = NewTracker(func(path string, err error) {
 		j.tracker.recordFailure(ctx, OutcomeUnreadable, path, fmt.Errorf("its holder failed before parity protected it: %w", err))
 	})
-	err := repair.importItems(ctx, partitions, func(item importItem) bool { return stranded[j.archive.GetObjectID(item.Name)] != 0 })
+	err := repair.importItems(ctx, partitions, func(item importItem) bool {
+		isStranded := stranded[j.archive.GetObjectID(item.Name)] != 0
+		if isStranded && !item.IsImplied {
+			repair.tracker.foundCount.Add(1)
+		}
+		return isStranded
+	})
 	if count := repair.tracker.GetSummary().Counts[OutcomeCopied]; count > 0 {
 		j.tracker.reportWarning("%d documents were stored again, because their holders failed before parity protected them", count)
 	}

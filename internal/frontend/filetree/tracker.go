@@ -78,6 +78,15 @@ func (t *Tracker) GetSummary() (summary Summary) {
 	return summary
 }
 
+// checkOutcomes ends a job without another error. A file whose callback has never run would otherwise pass as a success.
+func (t *Tracker) checkOutcomes(ctx context.Context) error {
+	summary := t.GetSummary()
+	if count := summary.FoundCount - summary.GetProcessedCount(); count > 0 && ctx.Err() == nil {
+		return fmt.Errorf("%d of %d files were not processed, which is a defect of custody: keep the originals, and report it", count, summary.FoundCount)
+	}
+	return ctx.Err()
+}
+
 func (t *Tracker) recordSuccess(outcome Outcome, byteCount int64) {
 	t.counts[outcome].Add(1)
 	t.byteCount.Add(byteCount)

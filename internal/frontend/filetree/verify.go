@@ -68,7 +68,7 @@ func Verify(ctx context.Context, archive *client.Client, options VerifyOptions, 
 	for _, info := range job.unmatched.Range {
 		tracker.recordSuccess(OutcomeExtra, info.(client.Info).Size)
 	}
-	err = cmp.Or(context.Cause(ctx), err)
+	err = cmp.Or(context.Cause(ctx), err, tracker.checkOutcomes(ctx))
 	tracker.isPartial.Store(err != nil)
 	return err
 }
