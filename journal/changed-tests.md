@@ -406,3 +406,8 @@ A reader who wrote none of them judged the last three rows.
 | Test | Change | Reason |
 |---|---|---|
 | `TestClassesSpreadTheShardsOfAStripe` | At 20 peers it expects 9.6 holders for a stripe instead of 10.1. Every size now also checks that 99% of the sampled shards are in their class, and that a batch has half of the new limit. | It failed with 10.03. Six seeds gave 10.02 to 10.28 with the former batches, three of them below the limit, and 9.94 to 10.28 with the new ones; without classes it is 9.9. The new check tells the two apart at any seed. Nobody else has checked it. |
+
+## Idle clients
+
+`TestOnlyAPeerWithoutAReplicaEvictsIdleClients` gives its 220 clients an idle timeout of an hour. With the default of 60 s, the first ones closed their own connections on a machine that needed longer to open the rest.
+The assertions are unchanged, and the holder's can no longer pass by that timeout. Nobody else has checked it.

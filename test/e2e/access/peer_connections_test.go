@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"custody/internal/network/session"
 	"custody/internal/protocol"
@@ -23,6 +24,7 @@ func TestOnlyAPeerWithoutAReplicaEvictsIdleClients(t *testing.T) {
 		return status.Process.ConnectionCount
 	}
 	membership, options := &c.loadAdministratorProfile().Membership, session.Options{CacheDirectory: t.TempDir()}
+	options.Transport.IdleTimeout = time.Hour // On a slow machine, the first clients would otherwise close their own connections before the last has opened.
 	for range clientCount {
 		var err error
 		opened, err = session.OpenWithOptions(t.Context(), membership, options)
