@@ -114,6 +114,17 @@ func (w *ProtectionWaiter) Add(info Info) {
 // GetPendingCount returns the number of versions for which Wait would wait. It may be called at any time.
 func (w *ProtectionWaiter) GetPendingCount() int64 { return w.pendingCount.Load() }
 
+// collectPending returns the objects of those versions. It must not run during Wait.
+func (w *ProtectionWaiter) collectPending() map[ObjectID]bool {
+	objects := map[ObjectID]bool{}
+	for _, versions := range w.pending {
+		for _, version := range versions {
+			objects[version.Object] = true
+		}
+	}
+	return objects
+}
+
 // Wait returns once each version is protected, replaced, deleted or stranded. A stranded one has lost its copy, or its holder
 // is missing, so the caller must store it again. The groups stop waiting for fuller stripes, so call Wait after the last store.
 //

@@ -3,12 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/aes"
 	"crypto/cipher"
-	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -30,6 +28,8 @@ type KeyGeneration = protocol.KeyGeneration
 
 // ResealOptions are the optional parameters of ResealCollection. The callbacks run one at a time.
 type ResealOptions struct {
+	// Directory is the parent of the encrypted copies that outlast an interruption, and by default Options.SpoolDirectory. A repetition needs the same.
+	Directory string
 	OnStored  func(Info)
 	OnFailure func(name string, err error)
 }
@@ -41,19 +41,25 @@ type ResealResult struct {
 }
 
 // ResealCollection stores each document that has a key generation below generation again, with a new content key, its attributes and its evidence.
-// It never replaces a version that it has not read. It succeeds only once a complete listing has found no such document.
+// It never replaces a version that it has not read. It succeeds only once a complete listing has found no such document,
+// and each one that parity protected is protected again. A repetition repairs the new versions that have lost their holders before then.
 func (c *Client) ResealCollection(ctx context.Context, collection string, generation KeyGeneration, options ResealOptions) (ResealResult, error) {
 	if own := c.keys.SelectByName(collection).GetGeneration(); own < generation {
 		return ResealResult{}, protocol.NewError(CodeDenied, "the profile has key generation %d of collection %q, expected %d: run 'custody renew PROFILE'", own, collection, generation)
 	}
-	r := &resealer{client: c, options: options, generation: generation}
+	prefix := collection + sealing.Separator
+	copies, err := c.openCopyDirectory(options.Directory, prefix)
+	if err != nil {
+		return ResealResult{}, wrapError("reseal", collection, err)
+	}
+	r := &resealer{client: c, options: options, generation: generation, copies: copies}
 	for {
-		outdatedCount, err := r.runPass(ctx, collection+sealing.Separator)
+		unfinishedCount, err := r.runPass(ctx, prefix)
 		if err == nil && r.FailedCount > 0 {
-			err = classifyError(GetCode(r.firstFailure), r.firstFailure, "%d documents keep their earlier key", r.FailedCount)
+			err = classifyError(GetCode(r.firstFailure), r.firstFailure, "%d documents keep their earlier key, or await a repair", r.FailedCount)
 		}
-		if err != nil || outdatedCount == 0 {
-			return r.ResealResult, wrapError("reseal", collection, err)
+		if err != nil || unfinishedCount == 0 {
+			return r.ResealResult, wrapError("reseal", collection, cmp.Or(err, copies.closeDirectory(err == nil)))
 		}
 	}
 }
@@ -62,85 +68,98 @@ type resealer struct {
 	client     *Client
 	options    ResealOptions
 	generation KeyGeneration
+	copies     *copyDirectory
 
 	mutex sync.Mutex
 	ResealResult
 	firstFailure error
 }
 
-// savedDocument is a local copy of a version, under a key that only this process has.
-type savedDocument struct {
-	Info     // Version is the one that the next store replaces.
-	path     string
-	block    cipher.Block
-	evidence *StoredEvidence
+// waveDocument has an earlier key, or a copy that an earlier run has left.
+type waveDocument struct {
+	Record               // Version is the one that the next store replaces.
+	saved     *localCopy // Nil until the document has been read.
+	isAwaited bool       // The current version has the new key, and the waiter has it.
 }
 
-func (d *savedDocument) newKeyStream() cipher.Stream {
-	return cipher.NewCTR(d.block, make([]byte, aes.BlockSize))
-}
-
-func (r *resealer) runPass(ctx context.Context, prefix string) (outdatedCount int, listingErr error) {
-	var wave []Record
+// runPass returns the number of documents that it has found unfinished.
+func (r *resealer) runPass(ctx context.Context, prefix string) (unfinishedCount int, listingErr error) {
+	var wave []*waveDocument
 	var waveSize int64
 	for record, err := range r.client.List(ctx, ListOptions{Prefix: prefix, RecordsOnly: true, ContinueOnError: true}) {
-		if listingErr = cmp.Or(listingErr, err); err != nil || record.KeyGeneration >= r.generation {
+		if listingErr = cmp.Or(listingErr, err); err != nil {
 			continue
 		}
-		outdatedCount, wave, waveSize = outdatedCount+1, append(wave, record), waveSize+record.Size
+		saved, err := r.copies.findCopy(record.Info)
+		if err != nil {
+			return unfinishedCount, err
+		}
+		if saved == nil && record.KeyGeneration >= r.generation {
+			continue
+		}
+		unfinishedCount, wave, waveSize = unfinishedCount+1, append(wave, &waveDocument{Record: record, saved: saved}), waveSize+record.Size
 		if len(wave) == maxWaveCount || waveSize >= maxWaveSize {
 			if err := r.runWave(ctx, wave); err != nil {
-				return outdatedCount, err
+				return unfinishedCount, err
 			}
 			wave, waveSize = nil, 0
 		}
 	}
-	return outdatedCount, cmp.Or(r.runWave(ctx, wave), listingErr)
+	return unfinishedCount, cmp.Or(r.runWave(ctx, wave), listingErr)
 }
 
-// runWave keeps each document on the local disk until parity protects its new version, whose only holder may fail before then.
-func (r *resealer) runWave(ctx context.Context, wave []Record) error {
-	directory, err := os.MkdirTemp(r.client.options.SpoolDirectory, "custody-reseal-")
-	if err != nil {
-		return newLocalError(err)
-	}
-	defer os.RemoveAll(directory)
-	documents := make([]*savedDocument, len(wave))
-	for index, record := range wave {
-		documents[index] = &savedDocument{Info: record.Info, path: filepath.Join(directory, record.ObjectID.String())}
-	}
-	for len(documents) > 0 {
-		waiter := r.client.NewProtectionWaiter()
-		err := concurrency.VisitItems(ctx, documents, resealConcurrency, func(ctx context.Context, _ int, document *savedDocument) error {
+// runWave keeps the copy of each document until parity protects its new version, whose only holder may fail before then.
+func (r *resealer) runWave(ctx context.Context, wave []*waveDocument) error {
+	waiter := r.client.NewProtectionWaiter()
+	var waitErr error
+	for documents := wave; len(documents) > 0; {
+		err := concurrency.VisitItems(ctx, documents, resealConcurrency, func(ctx context.Context, _ int, document *waveDocument) error {
 			return r.resealDocument(ctx, document, waiter)
 		})
 		if err != nil {
 			return err
 		}
-		stranded, err := waiter.Wait(ctx)
-		if err != nil && !errors.Is(err, ErrUnprotectable) && len(stranded) == 0 {
-			return err
+		var stranded map[ObjectID]Version
+		stranded, waitErr = waiter.Wait(ctx)
+		documents = slices.DeleteFunc(slices.Clone(wave), func(document *waveDocument) bool { return stranded[document.ObjectID] == 0 })
+	}
+	if waitErr != nil && !errors.Is(waitErr, ErrUnprotectable) {
+		return waitErr
+	}
+	pending, exposedCount := waiter.collectPending(), 0
+	for _, document := range wave {
+		switch {
+		case !document.isAwaited:
+		case pending[document.ObjectID] && document.saved.wasProtected() && !errors.Is(waitErr, ErrParityOff):
+			exposedCount++
+		default:
+			if err := os.Remove(document.saved.path); err != nil {
+				return err
+			}
 		}
-		documents = slices.DeleteFunc(documents, func(document *savedDocument) bool { return stranded[document.ObjectID] == 0 })
+	}
+	if exposedCount > 0 {
+		return fmt.Errorf("%d documents have lost their parity, so keep their copies in %s: %w", exposedCount, r.copies.path, waitErr)
 	}
 	return nil
 }
 
-// resealDocument returns only an error that the other documents would meet too.
-func (r *resealer) resealDocument(ctx context.Context, document *savedDocument, waiter *ProtectionWaiter) (err error) {
-	isFirst := document.block == nil
-	if isFirst {
+// resealDocument returns only an error that the other documents would meet too. A document that is already awaited is stranded.
+func (r *resealer) resealDocument(ctx context.Context, document *waveDocument, waiter *ProtectionWaiter) (err error) {
+	isOutdated := document.KeyGeneration < r.generation
+	if document.saved == nil {
 		err = r.saveDocument(ctx, document)
 	}
-	if err == nil && document.block != nil {
+	if document.saved != nil && (isOutdated || document.isAwaited) {
 		err = r.storeDocument(ctx, document)
 	}
+	document.isAwaited = err == nil && document.saved != nil
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch code := GetCode(err); {
-	case err == nil && document.block != nil:
+	case document.isAwaited:
 		waiter.Add(document.Info)
-		if isFirst {
+		if isOutdated {
 			r.StoredCount++
 			if r.options.OnStored != nil {
 				r.options.OnStored(document.Info)
@@ -158,50 +177,37 @@ func (r *resealer) resealDocument(ctx context.Context, document *savedDocument, 
 	return nil
 }
 
-// saveDocument leaves document without a key if the current version needs no new one.
-func (r *resealer) saveDocument(ctx context.Context, document *savedDocument) error {
+// saveDocument saves no copy if the current version needs no new key.
+func (r *resealer) saveDocument(ctx context.Context, document *waveDocument) error {
 	reader, err := r.client.Get(ctx, document.Name, GetOptions{})
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	if reader.KeyGeneration >= r.generation {
-		return nil
+	if reader.KeyGeneration < r.generation {
+		document.Info = reader.Info
+		document.saved, err = r.copies.saveCopy(reader, document.IsProtected)
 	}
-	key := make([]byte, sealing.KeySize)
-	rand.Read(key)
-	if document.block, err = aes.NewCipher(key); err != nil {
-		return err
-	}
-	file, err := os.OpenFile(document.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return newLocalError(err)
-	}
-	document.Info = reader.Info
-	_, err = reader.WriteTo(cipher.StreamWriter{S: document.newKeyStream(), W: file})
-	if err == nil {
-		document.evidence, err = reader.ReadStoredEvidence()
-	}
-	return cmp.Or(err, newLocalError(file.Close()))
+	return err
 }
 
-func (r *resealer) storeDocument(ctx context.Context, document *savedDocument) error {
-	file, err := os.Open(document.path)
+func (r *resealer) storeDocument(ctx context.Context, document *waveDocument) error {
+	file, err := os.Open(document.saved.path)
 	if err != nil {
-		return newLocalError(err)
+		return err
 	}
 	defer file.Close()
-	options := PutOptions{Precondition: RequireVersion(document.Version), ModifiedAt: document.ModifiedAt, ExpectedSize: document.Size, Evidence: document.evidence}
+	options := PutOptions{Precondition: RequireVersion(document.Version), ModifiedAt: document.ModifiedAt, ExpectedSize: document.Size}
 	options.Finalize = func(attributes *Attributes) error {
 		if attributes.Fingerprint != document.Fingerprint {
-			return errors.New("the temporary file has changed")
+			return fmt.Errorf("its local copy is damaged: remove %s", document.saved.path)
 		}
 		link := attributes.Link
 		*attributes = document.Attributes
 		attributes.Link = link
 		return nil
 	}
-	stored, err := r.client.Put(ctx, document.Name, cipher.StreamReader{S: document.newKeyStream(), R: file}, options)
+	stored, err := r.client.Put(ctx, document.Name, cipher.StreamReader{S: document.saved.newKeyStream(), R: file}, options)
 	if err == nil {
 		document.Info = stored
 	}

@@ -45,3 +45,17 @@ A depositor's keyring opens the names, and the attributes of its generation, but
 | A large store in flight | Letting old chunks be published: the rotation would call that document done | The ledger judges a manifest by its lowest chunk, and the client fails early |
 | Resumption | Always the same generation: a credential that is revoked meanwhile has it | A new generation if a revoked credential has a grant of the current one |
 | The overwrite ends the protected version | Storing everything at once: one lost holder then loses documents without originals | Waves of 4,096 documents or 1 GiB, kept on the local disk under an ephemeral key until parity protects them. A crash of the command and the loss of a new holder within one wave still lose documents. |
+
+## A rotation must not spend parity
+
+The first version kept each wave under a key in memory. A kill followed by the loss of one new holder lost documents that had been safe, and left the files behind.
+It also went on when the archive could add no parity, and forgot the pending versions of a wait that had failed beside a stranded one.
+
+| Option | Verdict |
+|---|---|
+| The ledger keeps the old version until the new one is protected | It closes the window, but gives one name two live versions in the ledger, in parity and in recovery. |
+| Store a temporary document first, and wait for its parity | It doubles the traffic, and listings show it. |
+| Smaller waves | They bound the loss, and make stripes of few members. |
+| **Durable local copies that a repetition finds** | Chosen. A loss now needs the administrator's disk too. |
+
+The name and the key of a copy follow from the object ID and the fingerprint, so there is no journal to keep consistent: a listed record that has a copy is unfinished, whatever its generation.

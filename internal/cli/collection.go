@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"path/filepath"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -76,31 +78,34 @@ epoch is the time after which a document changes holder, and at least the archiv
 
 func newCollectionRotateCommand(app *application) *cobra.Command {
 	var issuerOptions issuerFlags
+	var copyDirectory string
 	command := &cobra.Command{
 		Use:   "rotate-key NAME",
 		Short: "Store each document of a collection again under a new key",
 		Long: `Store each document of a collection again under a new key, which every valid credential gets by itself. Revoke the others first.
 Readers and writers keep running, but the store of a large document that has begun must be repeated. It needs the CA key, and refuses a collection under a hold.
 
-Every document passes through this machine, which keeps about 1 GiB at a time, or one larger document, encrypted in $TMPDIR until parity protects it again.
-After an interruption or a failure, repeat the command: it continues with the documents that remain.`,
+Every document passes through this machine, which keeps about 1 GiB at a time, or one larger document, encrypted in --copy-directory until parity protects it again.
+After an interruption or a failure, repeat the command with that directory: it repairs the documents whose holders have failed, and continues with those that remain.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return issuerOptions.runWithArchive(command.Context(), app, true, func(archive *admin.Admin, issuer *admin.Issuer) error {
-				return runKeyRotation(command.Context(), app, archive, issuer, arguments[0])
+				return runKeyRotation(command.Context(), app, archive, issuer, arguments[0], cmp.Or(copyDirectory, filepath.Dir(issuerOptions.profilePath)))
 			})
 		},
 	}
+	command.Flags().StringVar(&copyDirectory, "copy-directory", "", "`directory` for the encrypted copies (default: that of the profile)")
 	issuerOptions.addFlags(command)
 	return command
 }
 
-func runKeyRotation(ctx context.Context, app *application, archive *admin.Admin, issuer *admin.Issuer, name string) error {
+func runKeyRotation(ctx context.Context, app *application, archive *admin.Admin, issuer *admin.Issuer, name, copyDirectory string) error {
 	var storedCount atomic.Int64
 	bar := app.startProgressBar(func() progressState {
 		return progressState{label: fmt.Sprintf("%d documents stored", storedCount.Load())}
 	})
 	rotation, err := archive.RotateCollectionKey(ctx, issuer, name, client.ResealOptions{
+		Directory: copyDirectory,
 		OnStored:  func(client.Info) { storedCount.Add(1) },
 		OnFailure: func(_ string, err error) { bar.printWarning(err.Error()) },
 	})

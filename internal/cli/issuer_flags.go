@@ -20,6 +20,7 @@ import (
 type issuerFlags struct {
 	authorityPath    string
 	contactAddresses []string // Running peers that precede the contacts of the profile.
+	profilePath      string   // Set by loadIssuer.
 }
 
 func (f *issuerFlags) addFlags(command *cobra.Command) {
@@ -31,7 +32,7 @@ func (f *issuerFlags) loadIssuer(app *application) (*admin.Issuer, *profile.Prof
 	if err != nil {
 		return nil, nil, err
 	}
-	if f.authorityPath == "" {
+	if f.profilePath = profilePath; f.authorityPath == "" {
 		f.authorityPath = getProfileLayout(profilePath).GetAuthorityPath()
 	}
 	issuer, err := admin.LoadIssuer(operator, f.authorityPath)

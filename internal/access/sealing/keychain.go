@@ -1,6 +1,7 @@
 package sealing
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -90,6 +91,13 @@ func (c *Keychain) SelectByID(id protocol.ObjectID) *Keys {
 
 // GetArchiveKeys returns the keys of the buckets that are no collections.
 func (c *Keychain) GetArchiveKeys() *Keys { return c.archive }
+
+// DeriveCopyKey returns the key of a local copy of one document with one fingerprint. It outlasts every generation,
+// and needs the archive's keys beside the document's if this keychain has them, as only an administrator's does.
+func (c *Keychain) DeriveCopyKey(id protocol.ObjectID, fingerprint Fingerprint) []byte {
+	secret := slices.Concat(c.archive.contentHashes.key, c.SelectByID(id).contentHashes.key)
+	return deriveKey(secret, collectionFormatVersion, fmt.Sprintf("local copy %s %x", id, fingerprint[:]), KeySize)
+}
 
 // ListCollectionNames returns the sorted names of the collections whose keys the credential has, and of the others that it knows.
 func (c *Keychain) ListCollectionNames() (accessible, withheld []string) {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -156,6 +157,48 @@ func TestKeyRotationStoresADocumentAgainWhoseNewHolderFailsBeforeItsParity(t *te
 	testassert.RequireNoError(t, err)
 	if record := testassert.RequireValue(writer.StatRecord(t.Context(), "letters/a")); !record.IsProtected || record.KeyGeneration != 2 {
 		t.Errorf("the record is %+v, expected generation 2 and protection", record)
+	}
+	harness.ExpectWithClient(t, writer, documents)
+}
+
+// interruptRotation ends a rotation of one protected document after its store, and returns the new holder.
+func interruptRotation(t *testing.T, cluster *testcluster.Cluster, writer *client.Client) *testcluster.Peer {
+	issuer := testassert.RequireValue(admin.LoadIssuer(testassert.RequireValue(profile.Load(cluster.GetAdminProfilePath())), cluster.GetAuthorityPath()))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var holder *testcluster.Peer
+	_, err := cluster.Admin.RotateCollectionKey(ctx, issuer, "letters", client.ResealOptions{Directory: filepath.Dir(cluster.GetAdminProfilePath()), OnStored: func(stored client.Info) {
+		if record, err := writer.StatRecord(ctx, stored.Name); err == nil {
+			holder = cluster.GetPeer(record.Holder)
+			holder.Kill()
+		}
+		cancel()
+	}})
+	if err == nil || holder == nil {
+		t.Fatalf("the rotation has returned %v, expected an interruption after its store", err)
+	}
+	return holder
+}
+
+func TestRepeatedKeyRotationRepairsADocumentThatAnInterruptionHasLeftWithoutParity(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, harness.GetParityOptions())
+	harness.CreateCollection(t, cluster, "letters")
+	writer := cluster.OpenClient(harness.InviteToCollections(t, cluster, protocol.RoleWriter, "letters").Path, client.Options{})
+	documents := testcluster.Documents{"letters/a": []byte("the plaintext of a letter")}
+	testassert.RequireNoError(t, writer.AwaitProtection(t.Context(), harness.PutWithClient(t, writer, documents)[0]))
+	holder := interruptRotation(t, cluster, writer)
+	cluster.RunCommand("revoke", "--force", holder.ID.String()).ExpectExitCode(0)
+	listCopies := func() []string {
+		return testassert.RequireValue(filepath.Glob(filepath.Join(filepath.Dir(cluster.GetAdminProfilePath()), "custody-reseal-*", "*.protected")))
+	}
+	if copies := listCopies(); len(copies) != 1 || bytes.Contains(testassert.RequireValue(os.ReadFile(copies[0])), []byte("plaintext")) {
+		t.Fatalf("the copies are %q, expected one that is encrypted", copies)
+	}
+
+	cluster.RunCommand("collection", "rotate-key", "letters").ExpectExitCode(0)
+	if record := testassert.RequireValue(writer.StatRecord(t.Context(), "letters/a")); !record.IsProtected || record.KeyGeneration != 2 || len(listCopies()) > 0 {
+		t.Errorf("the record is %+v beside the copies %q, expected generation 2, protection and no copy", record, listCopies())
 	}
 	harness.ExpectWithClient(t, writer, documents)
 }
