@@ -12,21 +12,23 @@ import (
 // maxCheckedManifestCount bounds the large documents whose chunk records one call has in memory.
 const maxCheckedManifestCount = 4
 
-var errAbsentChunk = protocol.NewError(CodeMissing, "the group has no record of their chunk")
-
 // listChunks returns the records of an upload in the order of their indexes, and the error that describes an absent one.
 func (c *Client) listChunks(ctx context.Context, upload protocol.ChunkPrefix) (records []protocol.Record, absence, err error) {
-	for query := (protocol.ListChunks{Upload: upload}); ; {
-		page, err := callGroupInTurn[*protocol.RecordPage](ctx, c, fanout.QueueGroups, upload.GetChunkID(0).GetGroup(c.groupCount), new(query), c.options.Timeout)
+	return c.listChunksFrom(ctx, protocol.ListChunks{Upload: upload})
+}
+
+func (c *Client) listChunksFrom(ctx context.Context, query protocol.ListChunks) (records []protocol.Record, absence, err error) {
+	for {
+		page, err := callGroupInTurn[*protocol.RecordPage](ctx, c, fanout.QueueGroups, query.Upload.GetChunkID(0).GetGroup(c.groupCount), new(query), c.options.Timeout)
 		if err != nil {
 			return nil, nil, err
 		}
 		switch records, query.Start = append(records, page.Records...), page.Next.GetChunkIndex(); {
 		case page.HasMore:
 		case page.Incomplete:
-			return records, protocol.NewError(CodeUnrecovered, "the group was rebuilt and has not found their chunk"), nil
+			return records, protocol.NewError(CodeUnrecovered, "the group was rebuilt and has not found their chunk, which a peer that is away may have"), nil
 		default:
-			return records, errAbsentChunk, nil
+			return records, protocol.NewError(CodeMissing, "the group has no record of their chunk"), nil
 		}
 	}
 }

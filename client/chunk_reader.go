@@ -76,7 +76,8 @@ func (s chunkSource) explainFailure(ctx context.Context, span chunkSpan, cause e
 		if err := s.checkVersion(ctx); err != nil {
 			return err
 		}
-		return errAbsentChunk
+		_, absence, err := s.client.listChunksFrom(ctx, protocol.ListChunks{Upload: s.upload, Start: protocol.MaxChunkCount - 1}) // It needs no record.
+		return cmp.Or(err, absence)
 	default:
 		return cause
 	}

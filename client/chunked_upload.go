@@ -265,13 +265,48 @@ func (c *Client) storeChunkObject(ctx context.Context, chunk *sealedObject, onSe
 	return err
 }
 
+// confirmChunks fails unless parity protects each of the sorted indexes, or its holder confirms it within Options.Timeout.
+// An upload may outlast its first holders, and its commit ends the previous version. The group itself refuses a chunk without a record.
+func (u *chunkedUpload) confirmChunks(ctx context.Context, indexes []protocol.ChunkIndex) error {
+	c := u.client
+	for deadline := time.Now().Add(c.options.Timeout); ; {
+		listed, _, err := c.listChunks(ctx, u.command.Upload)
+		if err != nil {
+			return addContextError(ctx, err)
+		}
+		var chunks []*Record
+		for index := range listed {
+			if _, isUsed := slices.BinarySearch(indexes, listed[index].Label.Object.GetChunkIndex()); isUsed && !listed[index].IsProtected {
+				chunks = append(chunks, new(c.describeCustody(u.document.name, &listed[index])))
+			}
+		}
+		c.NewCopyChecker(ctx).CheckRecords(chunks)
+		chunks = slices.DeleteFunc(chunks, func(chunk *Record) bool { return chunk.Damage == CodeOK })
+		if err := c.checkActive(ctx); err != nil || len(chunks) == 0 {
+			return addContextError(ctx, err)
+		}
+		if time.Now().After(deadline) || slices.ContainsFunc(chunks, func(chunk *Record) bool { return IsLoss(chunk.Damage) }) {
+			return protocol.NewError(CodeHolderUnreachable, "the holders of %d new chunks, such as %s, have failed during the upload, so the document is unchanged: "+
+				"store it again, which from a file sends only those chunks", len(chunks), chunks[0].Holder)
+		}
+		indexes = nil
+		for _, chunk := range chunks {
+			indexes = append(indexes, chunk.ObjectID.GetChunkIndex())
+		}
+		_ = concurrency.SleepFor(ctx, chunkRetryDelay) // The next call reports the end of ctx.
+	}
+}
+
 // sealManifest gives object the body of a manifest, and attributes its link. The result seals the header.
-func (u *chunkedUpload) sealManifest(object *sealedObject, entries []sealing.ManifestEntry, attributes *Attributes) (*sealing.Writer, error) {
+func (u *chunkedUpload) sealManifest(ctx context.Context, object *sealedObject, entries []sealing.ManifestEntry, attributes *Attributes) (*sealing.Writer, error) {
 	attributes.Link = protocol.ManifestLink{Upload: u.command.Upload, ChunkCount: len(entries)}
 	for _, entry := range entries {
 		object.item.Chunks = append(object.item.Chunks, entry.Index)
 	}
 	slices.Sort(object.item.Chunks)
+	if err := u.confirmChunks(ctx, object.item.Chunks); err != nil {
+		return nil, err
+	}
 	return u.client.keys.SelectByID(object.id).WriteManifest(&object.body, entries)
 }
 

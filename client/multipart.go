@@ -109,7 +109,7 @@ func (u *Upload) Complete(ctx context.Context, options PutOptions) (Info, error)
 	info, err := c.storeObject(ctx, document.name, &options, func() (*sealedObject, error) {
 		return c.buildObject(ctx, document.name, &options, func(object *sealedObject, attributes *Attributes) (*sealing.Writer, error) {
 			*attributes, object.contentDigest = u.contents, u.digest
-			return u.chunks.sealManifest(object, u.appended, attributes)
+			return u.chunks.sealManifest(ctx, object, u.appended, attributes)
 		})
 	})
 	if err == nil {

@@ -134,7 +134,7 @@ func (c *Client) sealChunks(ctx context.Context, object *sealedObject, attribute
 	if err != nil {
 		return nil, err
 	}
-	return object.upload.sealManifest(object, entries, attributes)
+	return object.upload.sealManifest(ctx, object, entries, attributes)
 }
 
 // checkPreconditionEarly saves the upload of a document whose commit would fail. With a token, the existing version may be that of this write.

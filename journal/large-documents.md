@@ -47,3 +47,10 @@ An idle archive stored 1 GiB with 33 stripes, in 2.04 times its bytes. Under a k
 
 They call a manifest corrupt and advise `rm --object-id`, which works. Their `GroupRequest` has one field fewer, so witnesses can refuse them. Refusing them in every finalized archive would have stopped clients that work.
 The first attempt checked only at the witness that the client reaches, and the real binary still read the manifest: a follower that has not applied the commit forwards the request, and encodes it with the new field. The mark now travels with the request.
+
+## Two faults that a tester found
+
+A `put` whose pipe had stalled replaced a protected version although the holder of one of its chunks had been revoked 90 s earlier: the ledger checked only the chunk's damage. A small store is durable at its commit, but an upload lasts hours.
+The ledger now uses its marks of lost holders too. Marks come late, and only with parity, so the client also confirms each unprotected chunk just before the manifest. It cannot send such a chunk again from a pipe, so it refuses.
+
+After `--accept-stale --accept-loss`, a chunk on a sleeping peer counted as lost, because the group confirmed absences. That consent is about names. A manifest proves that its chunk has existed, so it now stays unrecovered until the recovery has finished.

@@ -3,7 +3,7 @@ package simulator
 var uploadMutations = []mutation{
 	{
 		name: "manifest publishes an absent chunk", file: "core/ledger/uploads/commands.go", unitPackage: "core/ledger", tests: "ManifestPublishesOnlyRecordedChunks",
-		original: "chunk == nil || chunk.Damage", replacement: "chunk != nil && chunk.Damage",
+		original: "chunk == nil || t.isLost", replacement: "chunk != nil && t.isLost",
 	},
 	{
 		name: "recovery collects an inherited upload", file: "core/ledger/generations.go", unitPackage: "core/ledger", tests: "RecoveryFromAnyStepLeavesOnlyTheChunksInUse",

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/protocol"
 )
 
@@ -114,6 +115,14 @@ func TestManifestPublishesOnlyRecordedChunksOfItsOwnUpload(t *testing.T) {
 	f.expectChunks(upload, 0, 2)
 	expectEqual(t, "length of a listing", len(f.ListRecords(&protocol.ListRecords{}).Records), 1)
 	expectEqual(t, "nameless count", f.getParityStatus().NamelessCount, 0)
+}
+
+func TestManifestPublishesNoChunkOfALostHolder(t *testing.T) {
+	f := newUploadFixture(t)
+	upload := f.uploadChunks("video", 1, 0, 1)
+	f.applyCommand(witnessPeer, &protocol.MarkHolders{Lost: listSlotHolders(1)})
+	f.expectCodes(f.storeItem(newManifestItem("video", upload, 0, 1)), protocol.CodeMissing)
+	f.expectCodes(f.storeItem(newManifestItem("video", upload, 0)), protocol.CodeOK)
 }
 
 func TestOneEntryEndsADocumentWithItsChunks(t *testing.T) {
@@ -275,8 +284,20 @@ func TestManifestWhoseChunkHasNoRecordIsIncomplete(t *testing.T) {
 	f.beginGeneration()
 	f.adoptRecords(lost)
 	f.restoreDetails("video", manifest)
-	expectEqual(t, "incomplete count during the recovery", f.uploads.GetStatus().IncompleteCount, 0)
+	expectAwaited := func(isAwaited bool) {
+		t.Helper()
+		page, _ := f.uploads.ListChunks(protocol.Caller{}, &protocol.ListChunks{Upload: upload})
+		unreadable := f.ListUnreadableRecords(&protocol.ListRecords{}, func(protocol.PeerID) stripes.Availability { return stripes.Available })
+		expectEqual(t, "incompleteness of the chunks' page", page.Incomplete, isAwaited)
+		expectEqual(t, "recoverability", len(unreadable.RecoverableIndexes) == 1, isAwaited)
+		expectEqual(t, "absence from the incomplete count", f.uploads.GetStatus().IncompleteCount == 0, isAwaited)
+	}
+	expectAwaited(true)
+	f.applyCommand(writer, &protocol.RecordProgress{ConfirmsAbsence: true})
+	expectEqual(t, "lack of records", f.recovery.MayLackRecords(), false)
+	expectAwaited(true)
 	f.applyCommand(writer, &protocol.FinishRecovery{})
+	expectAwaited(false)
 	expectEqual(t, "incomplete document", f.uploads.GetStatus().Incomplete[0], manifest.Label.GetRef())
 }
 

@@ -32,7 +32,7 @@ func (l *Ledger) ListUnreadableRecords(query *protocol.ListRecords, getPresence 
 			continue
 		}
 		record := l.records.BuildRecord(document)
-		if isComplete && l.isSupplied(parts, mayReturn) {
+		if (isComplete || l.recovery.IsRunning()) && l.isSupplied(parts, mayReturn) { // An unasked peer may have the absent chunks.
 			page.RecoverableIndexes = append(page.RecoverableIndexes, len(page.Records))
 		} else { // A manifest may be intact itself.
 			record.Damage = cmp.Or(record.Damage, protocol.CodeMissing)

@@ -197,6 +197,31 @@ func TestLostChunkLeavesTheOtherRangesReadable(t *testing.T) {
 	cluster.RunCommand("verify", "films", "--against", source).ExpectExitCode(0)
 }
 
+func TestUploadThatHasLostAChunkKeepsTheOldVersion(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 10, GroupCount: 1, PausesRotation: true})
+	old := harness.PutWithClient(t, cluster.Client, testcluster.Documents{videoName: []byte("old")})[0]
+	contents, options := harness.GenerateSeededBytes(1, chunkSize+1000), client.PutOptions{ResumeKey: "video"}
+	source, sink := io.Pipe()
+	defer sink.Close()
+	results := make(chan error, 1)
+	go func() {
+		_, err := putChunked(t.Context(), cluster.Client, source, options)
+		source.CloseWithError(err)
+		results <- err
+	}()
+	testassert.RequireValue(sink.Write(contents[:chunkSize]))
+	harness.KillAndRevokePeers(cluster, cluster.GetPeer(harness.WaitForChunkCount(cluster, 1)[0].GetHolder()))
+	testassert.RequireValue(sink.Write(contents[chunkSize:]))
+	testassert.RequireNoError(t, sink.Close())
+	testassert.RequireCode(t, <-results, client.CodeHolderUnreachable)
+	if record := testassert.RequireValue(cluster.Client.StatRecord(t.Context(), videoName)); record.Version != old.Version {
+		t.Errorf("the version is %d, expected %d", record.Version, old.Version)
+	}
+	testassert.RequireValue(putChunked(t.Context(), cluster.Client, bytes.NewReader(contents), options))
+	expectContents(t, cluster.Client, videoName, client.GetOptions{}, contents)
+}
+
 func TestInterruptedDownloadResumes(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true, UsesProxy: true})

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"custody/internal/core/ledger/records"
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/protocol"
 )
 
@@ -112,11 +113,15 @@ func (t *Table) checkManifest(client protocol.PeerID, item *protocol.StoreItem) 
 	}
 	cursor := t.ledger.Records.NewCursor()
 	for _, index := range item.Chunks {
-		if chunk := cursor.FindObject(link.Upload.GetChunkID(index)); chunk == nil || chunk.Damage != protocol.CodeOK && !t.ledger.Stripes.IsDecodable(chunk) {
+		if chunk := cursor.FindObject(link.Upload.GetChunkID(index)); chunk == nil || t.isLost(chunk) {
 			return protocol.CodeMissing
 		}
 	}
 	return protocol.CodeOK
+}
+
+func (t *Table) isLost(chunk *records.Object) bool {
+	return t.ledger.Stripes.GetAvailability(chunk) == stripes.Lost && !t.ledger.Stripes.IsDecodable(chunk)
 }
 
 // UpdateUpload follows the commit of an item.

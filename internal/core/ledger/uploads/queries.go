@@ -56,7 +56,7 @@ func (t *Table) GetStatus() (status protocol.ChunkStatus) {
 		if !isUnprotected(current) && slices.ContainsFunc(parts, isUnprotected) {
 			status.UnprotectedManifestCount++
 		}
-		if !isComplete && !recovery.MayLackRecords() {
+		if !isComplete && !recovery.IsRunning() {
 			if status.IncompleteCount++; status.IncompleteCount <= protocol.MaxBatchCount {
 				status.Incomplete = append(status.Incomplete, current.Label.GetRef())
 			}
@@ -69,11 +69,12 @@ func (t *Table) GetStatus() (status protocol.ChunkStatus) {
 }
 
 // ListChunks returns one page of the chunks of an upload, without the released ones.
+// A manifest proves that its chunks have existed, so an absent one is lost only once a recovery has asked every peer.
 func (t *Table) ListChunks(caller protocol.Caller, query *protocol.ListChunks) (*protocol.RecordPage, *protocol.Error) {
 	if t.ledger.GetRecovery().IsClosed() {
 		return nil, t.ledger.NewClosedError()
 	}
-	page, size, open := &protocol.RecordPage{Incomplete: t.ledger.GetRecovery().MayLackRecords()}, 0, t.findUpload(query.Upload)
+	page, size, open := &protocol.RecordPage{Incomplete: t.ledger.GetRecovery().IsRunning()}, 0, t.findUpload(query.Upload)
 	hidesAttributes := caller.IsWriteOnly() && (open == nil || open.Client != caller.ID)
 	for chunk := range t.ledger.Records.IterateChunks(query.Upload, query.Start) {
 		if size >= maxPageSize {
