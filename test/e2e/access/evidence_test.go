@@ -132,3 +132,23 @@ func TestEvidenceFollowsEveryBodySizeAndAttestOmitsNothing(t *testing.T) {
 		t.Errorf("attest exits with %d and writes a file unless %v, expected a failure for the lost document: %s", output.ExitCode, err, output.Stderr)
 	}
 }
+
+func TestOtherContentsUnderADepositorsSignatureAreInvalid(t *testing.T) {
+	t.Parallel()
+	const name = "bucket/letter"
+	cluster := startCollectionCluster(t)
+	cluster.PutDocuments(testcluster.Documents{name: []byte("signed")})
+	reader := testassert.RequireValue(cluster.Client.Get(t.Context(), name, client.GetOptions{}))
+	defer reader.Close()
+	options := client.PutOptions{Evidence: testassert.RequireValue(reader.ReadStoredEvidence()), Finalize: func(attributes *client.Attributes) error {
+		attributes.Fingerprint = reader.Fingerprint
+		return nil
+	}}
+	testassert.RequireValue(cluster.Client.Put(t.Context(), name, strings.NewReader("change"), options))
+	if report := harness.RunReportCommand[evidenceReport](t, cluster, 0, "stat", name); report != (evidenceReport{Evidence: "invalid"}) {
+		t.Errorf("the evidence is %+v, expected an invalid one without a digest or depositor", report)
+	}
+	for _, arguments := range [][]string{{"stat", name, "--verify"}, {"verify", "bucket"}, {"attest", "bucket", "--out", filepath.Join(t.TempDir(), "out")}} {
+		harness.ExpectOutputText(t, cluster.RunCommand(arguments...).ExpectExitCode(1).Stderr, "has signed "+formatDigest([]byte("signed")))
+	}
+}
