@@ -40,6 +40,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [The keys of a collection](collection-keys.md)
 - [The scope of a credential](collection-scope.md)
 - [The hold and the epoch of a collection](collection-settings.md)
+- [Evidence of a deposit](evidence.md)
 
 ## Witnesses
 
