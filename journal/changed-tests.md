@@ -411,3 +411,22 @@ A reader who wrote none of them judged the last three rows.
 
 `TestOnlyAPeerWithoutAReplicaEvictsIdleClients` gives its 220 clients an idle timeout of an hour. With the default of 60 s, the first ones closed their own connections on a machine that needed longer to open the rest.
 The assertions are unchanged, and the holder's can no longer pass by that timeout. Nobody else has checked it.
+
+## Second check of the sections from "Verdicts that depended on random placement" to "Larger batches"
+
+A reader who wrote none of them compared each with its diff, and ran none of them.
+
+| Test | Verdict |
+|---|---|
+| `TestPeersUnderAProcessorQuotaRecoverFromAPause` | **Weaker on the rate.** Peers that spend their whole quota now pass at any rate, while no object is overdue and the counted work stays within 1.53 times the steady one. A busy loop is such a case. The deadlines are unchanged. |
+| `TestLargeDocumentStreamsInBoundedMemory` | **Weaker, by design.** It no longer covers an unchunked document, so reading one of 64 MiB whole into memory would pass. |
+| `TestFifteenOfFortyPeersAreDestroyedInThreeWaves` | **Slightly weaker.** The group under test says whether a wave is tolerated, so a fault of placement must show in two draws in a row. The losses that remain are checked as before. |
+| The oracle's "intact copy is recorded as missing" | **Weaker by one case,** which the design now has. The exception lasts as long as the mark, also after the holder has been asked. E1's check covers the time before. |
+| `TestClassesSpreadTheShardsOfAStripe` | As strict. The limit of 9.6 is below the 9.9 without classes and so shows nothing, but the check of each shard's class does. The limit on batches is stricter. |
+| `TestGroupNamesWhatKeepsItFromProtecting` | As strict: five holders may now be protected, and both answers must agree with an independent count. |
+| The subtractions of `WeakCount` | The same condition as before. `WaitForProtection` therefore does not mean `is_protected`. |
+| `TestEncoderThatReturnsNeitherCommitsNorWipes`; the two tests that now have 64 MiB; the refusals of oversized input | The same assertions. The refusal of a stream of unknown size is now tested only in the hasher. |
+| The three tests of `gateway/listing`; `sealing/collection_test.go`; the seek of `TestReaderBrowsesSearchesAndViews` | As strict. The seek no longer checks what is painted. |
+| `TestMutationsAreCaught`, the ported mutations, `observeDeletes`, the simulated `MayLackGroupLabels`, the dashboard's and the holder's tests | As strict. `held_copy_test.go` no longer checks a batch's kind, whose method is gone. |
+| Not listed above: `TestBenchScenariosReportTheirFigures`, `TestSlowReceiverDoesNotDelayRotationPastGracePeriod`, `stripe_model_test.go`, `batch_policy_test.go` | Stricter. The first runs every scenario with parity again, but with 4 groups instead of 16. |
+| `TestOnlyAPeerWithoutAReplicaEvictsIdleClients`, of the section "Idle clients" | As strict: only the clients' own timeout is longer. |
