@@ -44,12 +44,12 @@ The profile, which includes the load generator, is flat: control messages 25%, h
 | Change | Its gain | Cost |
 |---|---|---|
 | Batches of up to 8 MiB from an epoch of 8 minutes on | 3.7 times fewer transfers, and so most of the halved CPU. Not timed alone. | See below. The fullest peer has 1.61 (1.56–1.65) times the mean instead of 1.35. |
-| A holder retains the leader of each of up to 120 groups, and nothing for parity. It had kept the 32 latest deadlines, which were parity, or else were dropped before their handoff. | Handshakes for hints fell from 5.6 to 2.2 for 14 transfers, those for reads from 6.7 to 5.0; one run each. | A leader of real documents has about 930 connections, by computation. |
+| A holder retains the leader of each of up to 120 groups, and nothing for parity. It had kept the 32 latest deadlines, which were parity, or else were dropped before their handoff. | Handshakes for hints fell from 5.6 to 2.2 for 14 transfers, those for reads from 6.7 to 5.0; one run each. Among 12,000 peers, pings fell from 0.67 to 0.33 a second. | A leader of real documents has about 930 connections, by computation. |
 | A batch may have an eighth of the fair load instead of a twelfth | 6 documents instead of 4 in the simulator's batches | A sixth left the fullest of 20 peers with 1.93 times the mean; an eighth 1.6 to 1.8. |
 | A batch with a quarter of room collects small ones, not only one with a half | The 256 and 76 documents of an imported class can merge. Only a simulator test shows it. | None found |
 | A peer's tiny batches share deadlines | 12 peers, 1,024 groups, 12,000 documents: 15% fewer fsyncs, 8% fewer messages, 13% less CPU; one run each on a busy machine | Bursts of at most 16 handoffs |
-| A retained connection is pinged every 3 minutes instead of 90 s | With the second row, 0.33 instead of 0.67 pings a second among 12,000 peers | A router that forgets sooner costs one timeout. |
-| A leader delays new stripes while its own peer receives an import, for at most half an epoch | **None shown**: the load of 12,000 peers outlasts that limit, and took 401 s against 364. | Later protection during an import |
+| A retained connection is pinged every 3 minutes instead of 90 s | Half of those pings, by computation | A router that forgets sooner costs one timeout. |
+| A leader delays new stripes while its own peer receives an import, for at most half an epoch | **Not measured.** Two loads of 12,000 peers without it took 364 and 401 s, which outlasts that limit. | Later protection during an import |
 
 ### Large batches on home links
 
@@ -91,7 +91,7 @@ A lone overwrite costs about ten transfers, because its eight parity objects lea
 | No read-back of objects, 250,000; 300,000 | All; all | 69 + 1,335; 82 + 1,703 | 50%; 42% |
 
 The disk has one queue. Sixty-four bare writers of 2 MiB reach 3,300 to 4,000 MB/s. With a read-back they reach 1,800 to 2,100 whatever the size of the reads, also with direct writes, and 1,300 to 1,500 with a transfer's 12 further fsyncs.
-At 4,900 written bytes for a handoff, that roofline is 270,000 to 310,000 a second, and a seventh less with parity. The peers reach 73 to 84% of it, so 350,000 needs a second disk or sampling.
+At 4,900 written bytes for a handoff, that roofline is 270,000 to 310,000 a second, and a seventh less with parity. The peers reach 72 to 84% of it, so 350,000 needs a second disk or sampling.
 
 Two guesses were wrong or unproven. Few threads waited for the inode's lock. Write-back throttling had between none and most of the waiting threads, but direct writes with a cached read-back did not finish in 60 s, nor did large concurrent reads on a disturbed host.
 With parity and 250,000 due, none of three runs finished within 60 to 100 s: rotation and striping begin during the load at so short an epoch.
