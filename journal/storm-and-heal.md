@@ -37,6 +37,7 @@ In the second to fourth row, the split's counts omit its first 15 s. From the th
 7. **The backlog of a heal** is spread over up to 36 s instead of 12, as far as half of each document's grace period remains.
 
 8. **Two false signs of congestion are gone.** The reply to a probe waits for a third peer, and counted as latency. And each rare reply renewed the average that one long pause had left.
+   Letting every average above 300 ms decay made busy home links seem quicker, and one hold beside household traffic took 70.7 s. Only averages above 2.4 s decay.
 9. **The heap's limit follows two periods of allocation,** so a snapshot no longer raises it. The largest peer had 142 and 139 MB, against 149 to 200 in the five earlier runs.
 10. **After a heal a client pings a holder before it decodes,** unless a witness lists it. The first 10 s answered 60% of the reads, against 31 to 43% in the earlier runs with changes 1 to 3.
 

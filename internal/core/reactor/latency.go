@@ -15,6 +15,8 @@ const (
 	maxScaledTimeout = protocol.GracePeriod / 2
 	// maxIntervalSlowdown keeps background work going on a path that is always slow.
 	maxIntervalSlowdown = 8
+	// An average above minPauseLatency comes from a pause or an overload, because no supported path is that slow.
+	minPauseLatency = 8 * nominalLatency
 	// lateReplyPeriod is how long after its timeout a call's reply still counts as a latency sample.
 	lateReplyPeriod = 30 * time.Second
 	// A Reactor remembers the latencies of the last maxLatencyCount peers that replied, each for latencyLifetime.
@@ -60,7 +62,7 @@ func (r *Reactor) recordLatency(source latencySource, sample time.Duration) {
 		if known.latencySource == source && now < known.expiresAt {
 			average = known.average
 			// Each sample renews the lifetime, so rare ones would otherwise keep the effect of one long pause for many minutes.
-			if age := now + latencyLifetime - known.expiresAt; average > max(sample, nominalLatency) {
+			if age := now + latencyLifetime - known.expiresAt; average > max(sample, minPauseLatency) {
 				average = sample + (average-sample)>>(age/recentPeriod)
 			}
 		}
