@@ -132,13 +132,12 @@ func (r *Reader) VerifyContents(destination io.Writer) (digest Digest, deposit *
 	return digest, deposit, nil
 }
 
-// copyAllChunks is WriteTo, except that after the failure of a chunk it tries all the others, so that absent holders cost one timeout together.
+// copyAllChunks is WriteTo, except that after the failure of a chunk it tries all the others, whose absent holders cost one more timeout together.
 func (r *Reader) copyAllChunks(destination io.Writer) (int64, error) {
 	if r.chunks == nil || r.plaintext == nil {
 		return r.WriteTo(destination)
 	}
 	source, spans := r.chunks.chunkSource, slices.Clone(r.chunks.spans)
-	r.chunks.noWait = true
 	size, err := r.WriteTo(destination)
 	if _, isRangeError := errors.AsType[*RangeError](err); !isRangeError {
 		return size, err

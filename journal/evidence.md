@@ -38,7 +38,8 @@ Concurrent single stores sign separately, beside a round trip and an fsync.
 - The signed time is not `ModifiedAt`, which a caller may choose and a retry renews. It is not compared with the certificate's expiry: a thief of a key can backdate anyway,
   and a skewed clock would invalidate an honest deposit for good.
 - A writer can put other bytes under a genuine signature, so only a read of every byte yields "valid". `stat` names an uncompared digest `claimed_sha256`.
-- `verify` used to check chunks in any order, which yields no SHA-256. It now reads in order without waiting, and only after a failure checks the others in parallel.
+- `verify` used to check chunks in any order, which yields no SHA-256. It now reads in order, and only after a failure checks the others in parallel.
+  Absent holders therefore cost two timeouts. Not waiting in the first pass would save one, but any restarting holder would then cause a second download of the rest.
   The first attempt named only the unread rest of a damaged chunk; `TestLostChunkLeavesTheOtherRangesReadable` found that.
 - An attestation is signed in its parsed form, so line ends and indentation do not matter. Go's decoder takes the last of two equal keys, while a person reads the first,
   so the tokens of each line must equal those of the signed form. A respelled time or name is refused.
