@@ -6,6 +6,7 @@ import (
 	"crypto/cipher"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -198,16 +199,19 @@ func (r *resealer) storeDocument(ctx context.Context, document *waveDocument) er
 	}
 	defer file.Close()
 	options := PutOptions{Precondition: RequireVersion(document.Version), ModifiedAt: document.ModifiedAt, ExpectedSize: document.Size}
+	if options.Evidence, err = document.saved.readEvidence(file, document.Info); err != nil {
+		return err
+	}
 	options.Finalize = func(attributes *Attributes) error {
 		if attributes.Fingerprint != document.Fingerprint {
-			return fmt.Errorf("its local copy is damaged: remove %s", document.saved.path)
+			return document.saved.newDamageError()
 		}
 		link := attributes.Link
 		*attributes = document.Attributes
 		attributes.Link = link
 		return nil
 	}
-	stored, err := r.client.Put(ctx, document.Name, cipher.StreamReader{S: document.saved.newKeyStream(), R: file}, options)
+	stored, err := r.client.Put(ctx, document.Name, cipher.StreamReader{S: document.saved.newKeyStream(), R: io.LimitReader(file, document.Size)}, options)
 	if err == nil {
 		document.Info = stored
 	}

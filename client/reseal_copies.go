@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 
+	"custody/internal/access/sealing"
 	"custody/internal/base/fsutil"
 )
 
@@ -28,9 +31,11 @@ type copyDirectory struct {
 }
 
 // localCopy is a file of a copyDirectory. Its name and its key follow from the document's ID and contents.
+// It has the contents under block, and then the evidence under evidenceCipher.
 type localCopy struct {
-	path  string
-	block cipher.Block
+	path           string
+	block          cipher.Block
+	evidenceCipher cipher.AEAD
 }
 
 // openCopyDirectory finds the directory of an earlier run for prefix in parent, and removes its incomplete files.
@@ -63,13 +68,19 @@ func (d *copyDirectory) closeDirectory(isFinished bool) error {
 	return os.RemoveAll(d.path)
 }
 
+// getPath includes the time, because a later deposit of the same contents has other evidence.
 func (d *copyDirectory) getPath(info Info, extension string) string {
-	return filepath.Join(d.path, fmt.Sprintf("%s-%x%s", info.ObjectID, info.Fingerprint[:], extension))
+	return filepath.Join(d.path, fmt.Sprintf("%s-%x-%d%s", info.ObjectID, info.Fingerprint[:], info.ModifiedAt.UnixMilli(), extension))
 }
 
 func (d *copyDirectory) newCopy(info Info, path string) *localCopy {
-	block, _ := aes.NewCipher(d.client.keys.DeriveCopyKey(info.ObjectID, info.Fingerprint)) // The key has a valid size.
-	return &localCopy{path, block}
+	// These calls fail only for invalid sizes.
+	key := d.client.keys.DeriveCopyKey(info.ObjectID, info.Fingerprint)
+	evidenceKey, _ := hkdf.Expand(sha256.New, key, "evidence", sealing.KeySize)
+	block, _ := aes.NewCipher(key)
+	evidenceBlock, _ := aes.NewCipher(evidenceKey)
+	evidenceCipher, _ := cipher.NewGCMWithRandomNonce(evidenceBlock)
+	return &localCopy{path, block, evidenceCipher}
 }
 
 // findCopy returns nil unless a copy has the contents that info describes.
@@ -91,13 +102,37 @@ func (d *copyDirectory) saveCopy(source *Reader, isProtected bool) (*localCopy, 
 	saved := d.newCopy(source.Info, d.getPath(source.Info, extension))
 	var readErr error // Its message must not be that of a failed write.
 	err := fsutil.ReplaceFile(saved.path, 0o600, func(file io.Writer) error {
-		_, readErr = source.WriteTo(cipher.StreamWriter{S: saved.newKeyStream(), W: file})
-		return readErr
+		var stored *StoredEvidence
+		if _, readErr = source.WriteTo(cipher.StreamWriter{S: saved.newKeyStream(), W: file}); readErr == nil {
+			stored, readErr = source.ReadStoredEvidence()
+		}
+		if readErr != nil {
+			return readErr
+		}
+		_, err := file.Write(saved.evidenceCipher.Seal(nil, nil, stored.encoded, nil))
+		return err
 	})
 	if err != nil {
 		return nil, cmp.Or(readErr, err)
 	}
 	return saved, nil
+}
+
+// readEvidence takes the open file of the copy, and the version that it was read from.
+func (c *localCopy) readEvidence(file *os.File, info Info) (*StoredEvidence, error) {
+	sealed, err := io.ReadAll(io.NewSectionReader(file, info.Size, 2*sealing.MaxTrailerSize))
+	if err != nil {
+		return nil, err
+	}
+	stored := &StoredEvidence{name: info.Name, fingerprint: info.Fingerprint}
+	if stored.encoded, err = c.evidenceCipher.Open(nil, nil, sealed, nil); err != nil {
+		return nil, c.newDamageError()
+	}
+	return stored, nil
+}
+
+func (c *localCopy) newDamageError() error {
+	return fmt.Errorf("its local copy is damaged: remove %s", c.path)
 }
 
 func (c *localCopy) wasProtected() bool { return filepath.Ext(c.path) == protectedExtension }

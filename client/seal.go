@@ -167,7 +167,9 @@ func (o *sealedObject) sealHeader(writer *sealing.Writer, attributes Attributes,
 		if kept.name != o.name || kept.fingerprint != attributes.Fingerprint {
 			return protocol.NewError(CodeInvalid, "Evidence is that of another name or other contents")
 		}
-		o.evidence, attributes.HasEvidence = kept.encoded, kept.encoded != nil
+		if attributes.HasEvidence = len(kept.encoded) > 0; attributes.HasEvidence {
+			o.evidence = kept.encoded
+		}
 	}
 	// renewHeader encodes the maps again, possibly after the caller has reused them.
 	attributes.Metadata, attributes.Checksums = maps.Clone(attributes.Metadata), maps.Clone(attributes.Checksums)
