@@ -201,6 +201,9 @@ func TestRepeatedKeyRotationRepairsADocumentThatAnInterruptionHasLeftWithoutPari
 		t.Errorf("the record is %+v beside the copies %q, expected generation 2, protection and no copy", record, listCopies())
 	}
 	harness.ExpectWithClient(t, writer, documents)
+	if report := harness.RunReportCommand[evidenceReport](t, cluster, 0, "stat", "letters/a"); report.Evidence != "valid" || report.Depositor != writer.GetIdentity().ID {
+		t.Errorf("the evidence is %+v, expected that of the writer %s", report, writer.GetIdentity().ID)
+	}
 }
 
 func TestAProfileWithAPassphraseRevealsNoKeyAndKeepsItThroughARenewal(t *testing.T) {
