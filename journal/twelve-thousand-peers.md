@@ -8,7 +8,7 @@ A storm took 48 s, and rotation saturated at 381,000 handoffs a second. [gossip-
 
 ## Runs
 
-[performance.md](../docs/performance.md#full-scale) describes the workload. Runs 2, 3 and 5 shared their machines. About a tenth of the machines lost over 10% of their time to other guests,
+[The last section](#figures-before-parity) describes the workload. Runs 2, 3 and 5 shared their machines. About a tenth of the machines lost over 10% of their time to other guests,
 and runs 2 to 5 overlapped with other runs of ours, so small differences prove nothing.
 
 | Run | 1 | 2 | 3 | 4 | 5 |
@@ -88,7 +88,7 @@ Reads now count in the interval in which they began, and without those whose hol
 
 The last disk omits peers that churn killed during their evacuation. In runs 7 and 9 churn removed one of them for good, with copies on its disk.
 
-Run 10, at `972128e`, repeated run 7 on 250 machines with 3 vCPUs, which was the largest that we could still afford. [performance.md](../docs/performance.md#on-250-machines) has its figures.
+Run 10, at `972128e`, repeated run 7 on 250 machines with 3 vCPUs, which was the largest that we could still afford. [The last section](#on-250-machines) has its figures.
 With 16 peers on a vCPU instead of 30, the storm took 15.4 s instead of 25 to 34, and the 20 s epoch caused no election. So those misses follow the processors, not the number of machines.
 Its alert, split and power loss fell within the first epoch plus 60 s, and did not follow it.
 
@@ -102,3 +102,49 @@ and so `GetView` was a quarter of all handshakes. And above 256 machines, the vi
 - **A storm is bounded by its slowest machines.** The median disk is empty after 15 s, while the median machine is a sixth idle.
 - **The bytes of a split** are mostly ordinary work, at 2.8 kB/s or 265 kB. Reports of absence and their refutations add about 130 kB.
 - **Overload still causes elections**, 12 in 100 s among 1,024 groups. In an earlier log, the connections of saturated machines broke, or a leader paused for 3 s without a warning gap.
+
+## Figures before parity
+
+12,000 peers, 40 million objects of 4 KiB and 1,024 groups on 100 virtual machines with 4 vCPUs, through `scripts/fleet-run.sh`. There were 3,000 verified reads and 30 overwrites a second,
+and 5% of the peers an hour were killed. Each run alerted 2,000 peers, switched them off, and split the rest 60/40 for 70 s. Round trips of 3 ms and an MTU of 60,000 favour it; 30 peers on each vCPU do not.
+
+These are three runs at `e1725bc`. No answer was wrong, and each audit of all 40 million records found none missing, duplicated or overdue.
+
+| | Steady, in the long run | 35 s from the alert | Split | 20 to 30 s, from 2 to 5 s after the heal |
+|---|---|---|---|---|
+| Handoffs/s | All that were due | 258,000 | 21,000 in the groups that could be sampled | 154,000 (154,000–188,000) |
+| Reads answered, without dead holders | 100.00% | 99.87% (99.81–99.88) | 31% | 99.59% (**99.41**–99.83) |
+| Read p50 | 11 ms | 25 ms | 2.2 s | 17 ms |
+| Read p99 | 51 ms | **1.8 s** (1.4–1.8) | 5.5 s | **3.9 s** (3.0–4.2) |
+| CPU per peer, share of a core | **0.33%** | 0.9% | 0.6% | 0.8% |
+| Resident MB per peer | **38** | 41 | 40 | 42 |
+
+- The last disk was empty **27 s** (25–34) after the alert, apart from peers that churn had killed. The backlog was gone **15 to 20 s** after the heal. The target for each is 15 s.
+- The other targets are 99.5% of the reads and a p99 of 1 s in a storm and after a heal, and 0.17% of a core and 30 MB for a peer.
+- One run lasted longer than an epoch plus 60 s. Its longest hold duration at a sample was 587 s before the split, and 674 s for an object that the split had blocked.
+- A peer's messages had 485 kB (474–**506**) in the storm, and **536 kB** (531–543) in 95 s of the split and its heal, without documents and snapshots. The target is 500 kB.
+  Of those, 20 and 41 kB answer the benchmark's sampling. About 25 and 31 TLS handshakes, of 4.2 kB each, come on top.
+- The import stored 423,000 objects a second (415,000–468,000).
+
+The long run went on with a power loss on 5% of the machines, after which both audits were clean, and with two further phases.
+
+**Overload.** With a 20 s epoch, 2,000,000 handoffs a second are due. In the last 30 of 100 s it completed 998,000 a second, answered 99.3% of the reads, and had **3** elections.
+No peer announced a false fault. In the first 10 s, just after 2,000 empty peers had returned, it answered **87%**. The targets are 800,000, 99% and none.
+
+**Mass loss.** 16 machines were killed, and their peers revoked. The 29 groups without a majority were rebuilt after 40 s, against a target of 60 s.
+They stayed closed to reads, because 32 peers that churn had killed were not revoked.
+
+### On 250 machines
+
+One run at `972128e` had the same archive and all phases of the long run, on 250 machines with 3 vCPUs. No answer was wrong, and both audits were complete and clean.
+
+| Phase | Result |
+|---|---|
+| Steady | **0.39%** of a core and **38 MB** for a peer |
+| Storm | Last disk empty after **15.4 s**; 100.00% of the reads answered, with a p99 of 0.43 s |
+| 25 s from 2 s after the heal | 99.97% answered, with a p99 of **2.6 s**; backlog gone after about 15 s |
+| Longest hold duration at a sample | 638 s, directly after the split |
+| Last 30 of 100 s with a 20 s epoch | **1,981,000** of 2,000,000 handoffs a second; longest hold 55 s; 100.00% of the reads; no election |
+| A sixth of the machines lost | 26 groups rebuilt after 38 s, and closed to reads as above |
+
+**No run on 1,000 machines has passed.** One short attempt with earlier code [failed](#on-1000-machines), and has not been repeated.

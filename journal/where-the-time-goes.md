@@ -11,7 +11,8 @@ between strangers, which one machine cannot show. Which phase is furthest from i
 
 The **limit** is the larger of two times. The processors need 35 µs for each move of 4 KiB, which is the [bare move](one-machine-figures.md) with TLS, encryption and fsync,
 and 2.8 ms for the two [handshakes](handshake.md) of each batch of 256. A disk writes 155 MB/s: 17 MB/s kept one busy for 11% of the time. Protecting a document counts as three moves.
-The limit ignores the virtual network, which runs on the same cores.
+That ignores the virtual network, which runs on the same cores. After run 2, bare TCP with four streams of 1 MiB between random machines moved 42 MB/s for each, at 44% of the processors.
+A bare connect took 2.8 ms, and at most 92 ms; none failed. The limits of run 2 use that rate, which is the tightest of the three.
 
 ## Run 1, at `3ba4396b`
 
@@ -54,3 +55,48 @@ Little of that work moved documents. The virtual network costs nearly as much as
 No answer was wrong. Once the load had ended, the archive recovered by itself, and the audit of all 40 million records found none missing, duplicated or overdue.
 It listed 529 as stranded, and `status` later 293. The churn had begun while 286,543 documents had no parity, which would explain about 500 on the 21 removed peers, but we could not confirm that:
 `ls --stranded` did not finish in 30 s. The read-back covered only 30,181 of their 79,199 documents, because the list was collected too early. It answered 37,420 reads and refused 88.
+
+## Run 2, at `ddcc9791`
+
+The same machines and load, after the changes to overload, batches, the census and listings. 190 machines had a load generator. The load lasted 910 s, with the alert at 88 s, the split from 177 to 250 s,
+and a power loss on the other 10 machines at its end. [performance.md](../docs/performance.md#full-scale) has the reads.
+
+| Phase | Limit, s | Half, 90%, last, s | Peers | Load generator | Virtual network and kernel | Taken by the host | Idle | MB/s sent | Disk busy |
+|---|---|---|---|---|---|---|---|---|---|
+| Load | 20 | 142, 323, 435 | 37% | 6% | 27% | 12% | 18% | 12 | 11% |
+| Protection of the first 167 machines' groups, from the first load's end | 61 | 269, 363, 773 | 34% | 3% | 26% | 12% | 26% | 11 | 11% |
+| Steady rotation | 0.9% of the cores | | 17% | 3% | 19% | 13% | 49% | 3 | 5% |
+| Storm: documents gone | 3.4 | 56, 75, 209 † | 36% | 6% | 35% | 15% | 8% | 8 | 10% |
+| Storm: disk empty | 6.8 | 75, 83, 228 † | 34% | 6% | 36% | 15% | 10% | 8 | 9% |
+| 10 to 40 s after the heal | 1.1 for the backlog | 99% of the reads from 40 s on | 37% | 8% | 33% | 16% | 6% | 6 | 8% |
+| Audit | Not counted | 131, 134, 136, from the first one's start | 22% | 5% | 24% | 13% | 36% | 4 | 6% |
+
+† Of 1,900 peers; the power loss erased the logs of the others. Churn killed two of them.
+
+**The collapse is gone, but a storm is 11 times its limit, and the machines are still busy.** The tail of the storm is the split, which began 89 s after the alert.
+The last tenth of the loads ran on machines that lost 21% to the host, against 12%, and their last 300,000 stores took 90 s although the machines had become idle.
+The other 23 machines' groups were never seen without an unprotected document until the overwrites ended.
+
+What stands in the way, for a mean peer in the first 40 s of the storm:
+
+| Cost | Measured | Floor |
+|---|---|---|
+| Handshakes | 33.5, for 3.7 transfers | 7.4, and those of reads |
+| Messages | 990 | 74, and those of reads |
+| Snapshots for new witnesses | 706 kB, for 1,259 seats | They could follow the documents |
+| Directory entries and pages | 220 kB | About 3,500 changes |
+
+The changes that followed this run have not been run at this size: [storm-and-heal.md](storm-and-heal.md), [gossip-budgets.md](gossip-budgets.md).
+
+### Why it does not count
+
+| Finding | Cause |
+|---|---|
+| One wrong answer: a read returned a write that the benchmark did not know | Our phase `protect` ended after the run on 21 machines, and saved its outdated state over the run's. That machine's state file had no write at all. Only phases that read or write now save it. Those 21 shards' overwrites were therefore not read back. |
+| 1,294 of 332,461 read-backs refused; 2,649 at first | We ended the read-back after 130 s, when 129 machines were still repeating reads. 1,520 decoding reads at once had saturated them. Each needs about eight new connections. |
+| 507 objects of one group overdue in the audit; one group not checked | Both fell into that overload. The one object that we looked up had moved after 684 s. |
+| 19 documents stranded, and as many unprotected | A new version waits for its stripe for 110 s in the median, so about 3,400 were always unprotected. 59 of 10,000 peers left for good, which predicts 20. |
+
+The last row is a real loss. `put` acknowledges before parity exists, and the overwrite has already ended the protected version. Only `--wait-protected` reports that window to the writer.
+
+Once the load had ended, `status` showed 231,666 documents as decodable, and no degraded stripe. From two minutes after the heal, no running peer held a document for over 647 s.

@@ -108,7 +108,7 @@ func (b *benchmark) runPhases(ctx context.Context, profilePath, cacheDirectory s
 		}
 		b.ReportProgress("%s phase", phase)
 		b.result.addShard(phase, b.Shard)
-		if err := errors.Join(runners[phase](ctx), b.saveState(), b.saveResult()); err != nil {
+		if err := errors.Join(runners[phase](ctx), b.saveState(phase), b.saveResult()); err != nil {
 			return &b.result, fmt.Errorf("%s phase: %w", phase, err)
 		}
 	}
@@ -149,8 +149,9 @@ func (b *benchmark) saveResult() (err error) {
 	return err
 }
 
-func (b *benchmark) saveState() error {
-	if b.StatePath == "" {
+// saveState skips the phases that change no state, so that they can run beside one that does.
+func (b *benchmark) saveState(phase Phase) error {
+	if b.StatePath == "" || phase == PhaseProtect || phase == PhaseAudit {
 		return nil
 	}
 	return b.oracle.saveState(b.StatePath, b.Dataset, b.Shard)
