@@ -35,7 +35,7 @@ With stdout and --json, the report goes to stderr.`,
 		options.Offset, options.Length, err = parseByteRange(text)
 		return err
 	})
-	command.Flags().BoolVar(&options.NoWait, "no-wait", false, "refuse within a second if the holder or most witnesses are known to be away")
+	command.Flags().BoolVar(&options.NoWait, "no-wait", false, "refuse within a second if most witnesses are known to be away, or the holder is and parity cannot decode the document")
 	return command
 }
 

@@ -44,7 +44,7 @@ func newPeerCommand(app *application) *cobra.Command {
 		Long: `Run the peer, and print a line that starts with "ready". Flags override peer.toml in the data directory.
 
 On SIGTERM or Ctrl-C the peer hands off documents and witness seats for as long as that makes progress, and for at most
---stop-timeout. A second signal ends it at once. Documents that stay cannot be read until it runs again.
+--stop-timeout. A second signal ends it at once. Until it runs again, documents that stay can be read only through parity.
 SIGHUP stops it in the same way, with exit code 1.
 
 Outside its active hours, and once its monthly traffic is used up, the peer hands off, prints "paused" and waits.
