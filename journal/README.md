@@ -66,6 +66,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Stopping a peer](stopping-a-peer.md)
 - [Active hours, monthly traffic and the suspend hook](volunteer-limits.md)
 - [Handoff speed](handoff-speed.md)
+- [The tuning rules, in full](tuning-rules.md)
 - [What robustness costs a handoff](handoff-cost.md)
 - [Overload at many peers](overload-collapse.md)
 - [Mechanisms that overload turned against the archive](fewer-mechanisms.md)
