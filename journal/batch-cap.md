@@ -1,5 +1,7 @@
 # Batch cap
 
+**Partly superseded** by [sparse-transfers.md](sparse-transfers.md#each-change): the cap is an eighth of the fair load.
+
 ## Problem
 
 A transfer costs 13 fsyncs and about 30 messages whatever it carries, so large batches are cheap per object. But a batch is also the unit of

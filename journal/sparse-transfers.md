@@ -45,8 +45,8 @@ The profile, which includes the load generator, is flat: control messages 25%, h
 |---|---|---|
 | Batches of up to 8 MiB from an epoch of 8 minutes on | 3.7 times fewer transfers, and so most of the halved CPU. Not timed alone. | See below. The fullest peer has 1.61 (1.56–1.65) times the mean instead of 1.35. |
 | A holder retains the leader of each of up to 120 groups, and nothing for parity. It had kept the 32 latest deadlines, which were parity, or else were dropped before their handoff. | Handshakes for hints fell from 5.6 to 2.2 for 14 transfers, those for reads from 6.7 to 5.0; one run each. Among 12,000 peers, pings fell from 0.67 to 0.33 a second. | A leader of real documents has about 930 connections, by computation. |
-| A batch may have an eighth of the fair load instead of a twelfth | 6 documents instead of 4 in the simulator's batches | A sixth left the fullest of 20 peers with 1.93 times the mean; an eighth 1.6 to 1.8. |
-| A batch with a quarter of room collects small ones, not only one with a half | The 256 and 76 documents of an imported class can merge. Only a simulator test shows it. | None found |
+| A batch may have an eighth of the fair load instead of a twelfth | 6 documents instead of 4 in the simulator's batches. The 256 and 76 documents of an imported class in the dense archive fit one batch. | A sixth left the fullest of 20 peers with 1.93 times the mean; an eighth 1.6 to 1.8. |
+| A batch with a quarter of room collects small ones, not only one with a half | **None shown.** We expected it to be needed for merging the remainder of an import, but the larger batch also follows the smaller. It can only make that sooner. | None found |
 | A peer's tiny batches share deadlines | 12 peers, 1,024 groups, 12,000 documents: 15% fewer fsyncs, 8% fewer messages, 13% less CPU; one run each on a busy machine | Bursts of at most 16 handoffs |
 | A retained connection is pinged every 3 minutes instead of 90 s | Half of those pings, by computation | A router that forgets sooner costs one timeout. |
 | A leader delays new stripes while its own peer receives an import, for at most half an epoch | **Not measured.** Two loads of 12,000 peers without it took 364 and 401 s, which outlasts that limit. | Later protection during an import |

@@ -77,7 +77,7 @@ func (p *placer) recordBatch(receiver protocol.PeerID, first protocol.ObjectID, 
 	switch current := p.getCollector(settings.GetBatchClass(first)); {
 	case receiver == current.peer && p.isCollecting(current, batchLimit):
 		current.count += count
-	case count <= batchLimit*3/4: // The last batch of an import then joins one of the others.
+	case count <= batchLimit*3/4: // Of two batches that fit together, either may then move first.
 		// The collector passes its first batch on after one epoch, so later batches would not join it.
 		lifetime := settings.GetEpochOf(settings.GetBatchClass(first)) * 3 / 4
 		*current = collector{class: current.class, peer: receiver, count: count, expiresAt: p.reactor.GetNow() + lifetime}
