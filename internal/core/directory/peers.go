@@ -124,9 +124,12 @@ func (p *Peers) MergePeer(record protocol.PeerRecord) bool {
 	p.storePeer(&record, record.AbsentSince != 0 && !isDelayed)
 	p.feed.replaceDigest(getPeerBucket(record.ID), previousDigest, nextDigest)
 	class := pushBatched
-	if record.ID == p.owner {
+	switch {
+	case record.ID == p.owner:
 		class = pushAlways
-	} else if isKnown && isChangeUrgent(&previous, &record) {
+	case record.AbsentSince < previous.AbsentSince:
+		class = pushRefutation
+	case isKnown && isChangeUrgent(&previous, &record):
 		class = pushUrgent
 	}
 	change := Change{Kind: ChangePeer, Peer: record.ID, MayHaveRestarted: mayHaveRestarted(&previous, &record)}
@@ -143,7 +146,7 @@ func mayHaveRestarted(previous, next *protocol.PeerRecord) bool {
 
 func isChangeUrgent(previous, next *protocol.PeerRecord) bool {
 	return next.State != previous.State || next.Address != previous.Address || next.Reachability != previous.Reachability ||
-		next.Fault != previous.Fault || next.IsStopping() != previous.IsStopping() || next.AbsentSince < previous.AbsentSince
+		next.Fault != previous.Fault || next.IsStopping() != previous.IsStopping()
 }
 
 // storePeer also derives the peer's eligibility.

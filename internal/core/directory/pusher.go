@@ -19,6 +19,10 @@ const (
 	maxEagerSize = 1 << 10
 	// After offerTimeout a link gets every offered entry, so a lost reply costs only bytes.
 	offerTimeout = 3 * time.Second
+	// For backlogPeriod after a change has exceeded its budget, expedited exchanges deliver every entry anyway. A flush then goes
+	// to only backlogLinkCount random links, and needs no offer, because a peer gets at most that many copies on average.
+	backlogPeriod    = 2 * backlogInterval
+	backlogLinkCount = 2
 	// recentPeriod is the longest time for which a peer declines offers of a changed entry.
 	recentPeriod = 2 * time.Minute
 	// maxKnownCount bounds pusher.known and pusher.recent.
@@ -39,13 +43,14 @@ var (
 type pushClass uint8
 
 const (
-	pushNever   pushClass = iota
-	pushBatched           // Within the budget of its kind.
-	pushUrgent            // Like pushBatched, but after urgentDelay.
-	pushAlways            // After urgentDelay, and outside the budgets.
+	pushNever      pushClass = iota
+	pushBatched              // Within the budget of its kind.
+	pushUrgent               // Like pushBatched, but after urgentDelay.
+	pushRefutation           // Like pushUrgent, but to every link even during a backlog, because it must arrive before the report takes effect.
+	pushAlways               // After urgentDelay, and outside the budgets.
 )
 
-// pusher relays the changes of a table, within a budget, to each link that has not sent them.
+// pusher relays the changes of a table, within a budget, to the links that have not sent them.
 type pusher struct {
 	reactor *reactor.Reactor
 	table   *Table
@@ -54,9 +59,12 @@ type pusher struct {
 
 	recordBudget, routeBudget, flushBudget tokenbucket.Bucket
 
-	queue    []entryKey
-	isQueued map[entryKey]bool
-	known    map[knownEntry]bool // Entries that links have sent since the last flush.
+	queue         []entryKey
+	isQueued      map[entryKey]bool
+	known         map[knownEntry]bool // Entries that links have sent since the last flush.
+	needsAllLinks bool                // The queue has an entry that a backlog must not delay.
+
+	backlogEndsAt reactor.Instant
 
 	recent      map[digest]bool
 	recentTimer *reactor.Timer
@@ -77,7 +85,7 @@ func newPusher(r *reactor.Reactor, t *Table, links *overlay) *pusher {
 }
 
 func (p *pusher) resetQueue() {
-	p.queue, p.isQueued, p.known = nil, map[entryKey]bool{}, map[knownEntry]bool{}
+	p.queue, p.isQueued, p.known, p.needsAllLinks = nil, map[entryKey]bool{}, map[knownEntry]bool{}, false
 }
 
 func (p *pusher) enqueueChange(key entryKey, class pushClass) {
@@ -102,13 +110,16 @@ func (p *pusher) enqueueChange(key entryKey, class pushClass) {
 			// During a backlog, each new token would cost one message per link for a single route that exchanges also deliver.
 			budget.RestartRefill(now)
 		}
+		p.backlogEndsAt = now + p.reactor.ScaleInterval(backlogPeriod)
 		p.overlay.expediteExchange()
 		return
 	}
+	isUrgent := class >= pushUrgent && budget.CountUsedTokens(now) <= maxUrgentTokenCount
+	p.needsAllLinks = p.needsAllLinks || isUrgent || class >= pushRefutation
 	switch minDelay := p.flushBudget.GetDelay(now); {
 	case class == pushAlways:
 		p.timer.RunWithin(urgentDelay)
-	case class == pushUrgent && budget.CountUsedTokens(now) <= maxUrgentTokenCount:
+	case isUrgent:
 		p.timer.RunWithin(max(urgentDelay, minDelay))
 	case !p.timer.IsRunning():
 		p.timer.Reset(max(p.reactor.AddJitter(p.reactor.ScaleInterval(batchDelay)), minDelay))
@@ -137,7 +148,14 @@ func (p *pusher) flushQueue() {
 	for index, key := range p.queue {
 		digests[index] = p.table.getEntryDigest(key)
 	}
-	for _, peer := range p.overlay.listLinks() {
+	links := p.overlay.listLinks()
+	hasBacklog := !p.needsAllLinks && p.reactor.GetNow() < p.backlogEndsAt
+	if hasBacklog {
+		p.reactor.Random.Shuffle(len(links), func(left, right int) { links[left], links[right] = links[right], links[left] })
+		links = links[:min(len(links), backlogLinkCount)]
+		p.overlay.expediteExchange()
+	}
+	for _, peer := range links {
 		var keys []entryKey
 		var offered []digest
 		for index, key := range p.queue {
@@ -145,7 +163,7 @@ func (p *pusher) flushQueue() {
 				keys, offered = append(keys, key), append(offered, digests[index])
 			}
 		}
-		if p.exceedsEagerSize(keys) {
+		if !hasBacklog && p.exceedsEagerSize(keys) {
 			p.offerEntries(peer, keys, offered)
 		} else {
 			p.pushEntries(peer, keys)
