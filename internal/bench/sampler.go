@@ -42,8 +42,10 @@ func (s *sampler) fillInterval(ctx context.Context, interval *Interval) {
 	})
 	epoch := s.admin.GetSettings().GetEpoch()
 	var sweeps sync.WaitGroup
-	// After a failed refresh, new peers are found one Interval later.
-	sweeps.Go(func() { _ = s.admin.RefreshDirectory(callContext) })
+	// A session also refreshes itself about every 10 s. Each refresh costs five peers a check, so many shards add none of their own.
+	if s.shard == WholeArchive {
+		sweeps.Go(func() { _ = s.admin.RefreshDirectory(callContext) }) // After a failure, new peers are found one Interval later.
+	}
 	sweeps.Go(func() {
 		concurrency.VisitIndexes(ctx, len(peers), pollConcurrency, func(index int) {
 			status, _ := s.admin.GetPeerStatus(callContext, peers[index].ID, protocol.GetPeerStatus{IncludeHistograms: true})
