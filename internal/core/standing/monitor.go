@@ -25,8 +25,10 @@ import (
 const (
 	// checkPeriod is how long a check waits for the peers that neither answer nor fail. It delays a starting witness, and so is below an election timeout.
 	checkPeriod = 2 * time.Second
-	// hedgeDelay is how long a check waits for a majority of its sample before it also asks the rest.
+	// hedgeDelay is how long a check waits for a majority of its sample before it asks substitutes, and then again before it asks the rest.
 	hedgeDelay = time.Second
+	// substituteCount further peers are asked for each late answer. Each costs a handshake, and on busy machines most checks have a late answer.
+	substituteCount = 2
 	// callTimeout allows for a first packet that takes seconds. An answer after checkPeriod still counts.
 	callTimeout = 10 * time.Second
 	// A peer renews its lease between minRenewalAge and maxRenewalAge, by its ID, so that peers that start together drift apart.
@@ -85,6 +87,8 @@ type Monitor struct {
 type check struct {
 	startedAt         reactor.Stamp
 	timer             *reactor.Timer
+	hedgeDelay        time.Duration
+	isHedged          bool // It has asked substitutes, so its timer asks all of unasked.
 	hasEnded          bool
 	awaitsLateReplies bool // It has ended without a majority, which its pending calls can still complete.
 	sample            []protocol.PeerID
@@ -198,10 +202,12 @@ func (m *Monitor) startCheck() {
 	first := m.selectMajority(sample)
 	round.unasked = slices.DeleteFunc(slices.Clone(sample), func(peer protocol.PeerID) bool { return slices.Contains(first, peer) })
 	m.current, round.timer = round, m.reactor.RunAfter(checkPeriod, m.continueCheck)
-	if len(round.unasked) > 0 && len(round.confirmations) > 0 {
-		round.timer.Reset(m.lastDuration + min(m.reactor.ScaleTimeout(hedgeDelay/4), checkPeriod))
-	} else if len(round.unasked) > 0 {
-		round.timer.Reset(m.lastDuration + min(m.reactor.ScaleTimeout(hedgeDelay), 2*checkPeriod))
+	round.hedgeDelay = min(m.reactor.ScaleTimeout(hedgeDelay), 2*checkPeriod)
+	if len(round.confirmations) > 0 {
+		round.hedgeDelay = min(m.reactor.ScaleTimeout(hedgeDelay/4), checkPeriod)
+	}
+	if len(round.unasked) > 0 {
+		round.timer.Reset(m.lastDuration + round.hedgeDelay)
 	}
 	m.checkTimer.Stop()
 	m.askSample(first)
@@ -229,16 +235,30 @@ func (m *Monitor) askSample(peers []protocol.PeerID) {
 	}
 }
 
-// continueCheck asks the rest of the sample, which gets a whole checkPeriod, or else ends the check.
+// continueCheck asks substitutes for the late peers, then the rest of the sample, and then ends the check.
 func (m *Monitor) continueCheck() {
-	round := m.current
-	if len(round.unasked) == 0 {
+	switch round := m.current; {
+	case len(round.unasked) == 0:
 		m.finishCheck()
-		return
+	case round.isHedged:
+		m.askSubstitutes(len(round.unasked))
+	default:
+		m.askSubstitutes(substituteCount * (round.pendingCount - len(round.unasked)))
 	}
-	round.timer.Reset(checkPeriod)
-	m.askSample(round.unasked)
-	round.unasked = nil
+}
+
+// askSubstitutes asks up to count more peers. The rest follow within hedgeDelay, and the last get a whole checkPeriod.
+func (m *Monitor) askSubstitutes(count int) {
+	round := m.current
+	count = min(count, len(round.unasked))
+	substitutes := round.unasked[:count]
+	round.unasked, round.isHedged = round.unasked[count:], true
+	if len(round.unasked) == 0 {
+		round.timer.Reset(checkPeriod)
+	} else {
+		round.timer.RunWithin(min(round.hedgeDelay, hedgeDelay))
+	}
+	m.askSample(substitutes)
 }
 
 // askPeer merges what the peer knows about this one and its groups. It passes the reply to done, or nil.
@@ -301,7 +321,7 @@ func (m *Monitor) recordReply(peer protocol.PeerID, reply protocol.Message, aske
 	if round.pendingCount == 0 || round.hasEnded || round.isMajority(len(round.connected)) {
 		m.finishCheck()
 	} else if len(round.unasked) > 0 && !slices.Contains(round.connected, peer) {
-		m.continueCheck()
+		m.askSubstitutes(1)
 	}
 	m.resolveConfirmations()
 }
