@@ -110,6 +110,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Expiry and the size of the directory](directory-size.md)
 - [How liveness spreads](liveness.md), partly superseded by the next
 - [Budgets for gossip and absence](gossip-budgets.md)
+- [Gossip and checks in a storm](gossip-in-a-storm.md)
 - [A peer checks itself](self-checks.md)
 - [One upload limit for all traffic](upload-limit.md)
 - [Reaching the archive after every contact has left](stable-contacts.md)
