@@ -489,3 +489,10 @@ At least one of them met that setting. In three separate trials, the checker acc
 Group 4 was destroyed on purpose, and `recover-group` then also rebuilt group 6. The checker allows 60 s for a final result of every group. Group 4's last runs took 67 and 8 s, and group 6 got one run, in which two peers counted as unreachable under `--reply-timeout 1s`.
 The group opened without a further command: 49 s later every object had changed holder, and disks and records agreed afterwards. No answer was wrong beyond the known issue.
 The full test suite shared the machine during this phase. Whether that load or the product made those peers late was not determined, and the run was not repeated.
+
+## The summary that the manual had
+
+These runs had no parity. All 26 checks passed at 055d7aa with `-links mixed` (94,402 operations, 43 faults), and at 0967cd9 with `-links home -outbound-only 0.7` (97,469 and 64).
+**The two later runs on home links did not pass.** At 1cdabb7 one timed out, because a group that had shrunk to four voters [lost two witness logs](../docs/known-issues.md).
+At 3a0cc49, 25 checks passed (94,918 operations, 62 faults), but the recovery of a second lost group was unfinished after the 60 s that the checker allows for all groups. That group opened later.
+The run with 100 peers was last made at abff17f. On mixed links, `ls --timeout 5s` of the large group has timed out in an earlier run, which can recur.
