@@ -27,6 +27,7 @@ It prints a line that starts with "ready", and runs until it is interrupted.
 	hostNames := command.Flags().StringSlice("hostname", nil, "a DNS `name` of the gateway itself; needed if it begins with a bucket's name and is not in --tls-cert")
 	logPath := command.Flags().String("access-log", "", "append one JSON line for each request to this `file`; it reveals names, searches and addresses")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		limitMemory()
 		config := gateway.Config{HostNames: *hostNames}
 		if *logPath != "" {
 			file, err := os.OpenFile(*logPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
