@@ -33,10 +33,19 @@ func (cl *client) storeObjects(objects []protocol.ObjectID, size int64, isCondit
 	return operations
 }
 
-func (cl *client) createWrite(object protocol.ObjectID, size int64, isConditional bool, done func()) (op *operation, write *clientcore.Write) {
+func (cl *client) createWrite(object protocol.ObjectID, size int64, isConditional bool, done func()) (*operation, *clientcore.Write) {
+	return cl.createPublishingWrite(object, size, isConditional, manifest{}, done)
+}
+
+func (cl *client) createPublishingWrite(object protocol.ObjectID, size int64, isConditional bool, published manifest, done func()) (op *operation, write *clientcore.Write) {
 	op, precondition := cl.beginWrite(kindStore, object, isConditional)
 	name := protocol.SealedName{}.AppendSegment(append(make([]byte, cl.cluster.namePadding), object[:]...))
 	item := protocol.StoreItem{Object: object, Name: name, Size: size, Digest: op.value.getDigest(), Precondition: precondition}
+	if object.IsChunk() {
+		item.Name = nil
+	} else if len(published.indexes) > 0 {
+		item.Attributes, item.Chunks, cl.cluster.manifests[op.value] = published.getAttributes(), published.indexes, published
+	}
 	recordResult := func() {
 		version, err := write.GetResult()
 		if err == nil {

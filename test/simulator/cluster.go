@@ -26,6 +26,7 @@ type shape struct {
 	Parity             bool // The initial value of that setting.
 	// expectsRepairs makes checkConvergence require that parity has protected or rebuilt every document that it can.
 	expectsRepairs bool
+	storesChunks   bool // The workload also uploads large documents.
 	// lacksMonitors makes every peer refuse that role, as if the monitors had been restored too. They would stop a restored group at once.
 	lacksMonitors bool
 
@@ -71,6 +72,7 @@ type cluster struct {
 	hostsByID map[protocol.PeerID]*host
 	clients   []*client
 	objects   []protocol.ObjectID
+	manifests map[value]manifest
 	cuts      []*cut
 	links     linkModel
 
@@ -95,6 +97,7 @@ func newCluster(world *simnet.World, size shape) *cluster {
 		archive: directory.Archive{
 			GroupCount: size.groupCount + size.unusedGroupCount, WitnessCount: size.witnessCount, Epoch: size.epoch, OrderKey: orderKey.Public().(ed25519.PublicKey),
 		},
+		manifests: map[value]manifest{},
 		hostsByID: map[protocol.PeerID]*host{}, history: &history{}, observeStep: func(step, *host) {}, counts: map[string]int{},
 	}
 	for range size.peerCount {

@@ -167,6 +167,9 @@ func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger
 			object.newest.isDeleted = object.newest.isDeleted || isSameGeneration && !applied.GetRecovery().IsRunning()
 		}
 	}
+	if o.cluster.storesChunks {
+		o.observeChunks(state, previous, isSameGeneration)
+	}
 	o.observeDeletes()
 	o.observeStripes(state)
 	if state.position.GetGeneration() > 0 {

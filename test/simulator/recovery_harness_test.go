@@ -50,9 +50,9 @@ func (c *cluster) startRecoveryOn(administrator *client, contact *host, options 
 
 // readHeader stands for the decryption of a header, which simulated objects lack.
 func (r *recoveryRun) readHeader(object protocol.ObjectID, done func(*protocol.Describe, error)) {
-	version := r.cluster.oracle.objects[object].record.Label.Version
+	label := r.cluster.oracle.objects[object].record.Label
 	r.process.Post(0, func() {
-		done(&protocol.Describe{Object: object, Version: version, Name: protocol.SealedName{}.AppendSegment(object[:])}, nil)
+		done(&protocol.Describe{Object: object, Version: label.Version, Name: protocol.SealedName{}.AppendSegment(object[:]), Attributes: r.cluster.getManifest(label).getAttributes()}, nil)
 	})
 }
 

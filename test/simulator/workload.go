@@ -33,7 +33,11 @@ func (c *cluster) startWorkload(maxIdleTime time.Duration) *workload {
 // stopWorkload returns once every operation has ended.
 func (w *workload) stopWorkload() {
 	w.isStopped = true
-	if !w.cluster.RunUntil(operationTimeout+streamStallTimeout+streamReplyTimeout, func() bool { return w.activeCount == 0 }) {
+	timeout := operationTimeout + streamStallTimeout + streamReplyTimeout
+	if w.cluster.storesChunks { // An upload is three operations in turn.
+		timeout *= 3
+	}
+	if !w.cluster.RunUntil(timeout, func() bool { return w.activeCount == 0 }) {
 		w.cluster.failRun("%d client operations never ended", w.activeCount)
 	}
 }
@@ -58,6 +62,8 @@ func (w *workload) startOperation(cl *client, done func()) {
 		cl.readObject(c.objects[index], done)
 	case draw < 0.62:
 		cl.deleteObject(c.objects[index], c.DrawChance(0.3), done)
+	case draw < 0.85 && c.storesChunks:
+		cl.uploadDocument(c.objects[index], c.DrawChance(0.3), done)
 	default:
 		size := int64(smallObjectSize)
 		if c.DrawChance(0.1) {

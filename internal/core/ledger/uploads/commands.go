@@ -149,15 +149,15 @@ func (t *Table) ReleaseChunks(document *records.Object) {
 }
 
 // collectPublishedUploads reads every record, and returns the uploads that a listed version of any object but excluded names.
-func (t *Table) collectPublishedUploads(excluded protocol.ObjectID) map[protocol.ChunkPrefix]bool {
+func (t *Table) collectPublishedUploads(excluded ...protocol.ObjectID) map[protocol.ChunkPrefix]bool {
 	published := map[protocol.ChunkPrefix]bool{}
 	for document := range t.ledger.Records.IterateDocuments(protocol.ObjectID{}) {
-		if link := t.ledger.Records.GetManifestLink(document); link.IsManifest() && document.Label.Object != excluded {
+		if link := t.ledger.Records.GetManifestLink(document); link.IsManifest() && !slices.Contains(excluded, document.Label.Object) {
 			published[link.Upload] = true
 		}
 	}
 	for _, kept := range t.ledger.GetRecovery().ListQuarantinedRecords() {
-		if link, _ := protocol.CutManifestLink(kept.Attributes); link.IsManifest() && kept.Label.Object != excluded {
+		if link, _ := protocol.CutManifestLink(kept.Attributes); link.IsManifest() && !slices.Contains(excluded, kept.Label.Object) {
 			published[link.Upload] = true
 		}
 	}
@@ -195,7 +195,7 @@ func (t *Table) listOrphanedChunks() (orphaned []protocol.ObjectID) {
 	if t.ledger.GetRecovery() == nil || t.ledger.Records.GetChunkCount() == 0 {
 		return nil
 	}
-	published := t.collectPublishedUploads(protocol.ObjectID{})
+	published := t.collectPublishedUploads()
 	for current := range t.ledger.Records.IterateContents(protocol.ObjectID{}) {
 		id := current.Label.Object
 		if id.IsChunk() && !published[id.GetChunkPrefix()] && t.findUpload(id.GetChunkPrefix()) == nil && !t.IsReleased(id) {
