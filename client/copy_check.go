@@ -136,6 +136,9 @@ func (c *Client) findLoss(ctx context.Context, object target) error {
 	}
 	record := c.describeCustody(object.name, sealed)
 	record.Damage = cmp.Or(record.Damage, c.newRecordChecker(ctx, &record).findHolderDamage(&record))
+	if IsLoss(record.Damage) && c.isAwaitingShards(ctx, object) {
+		return nil
+	}
 	return record.describeDamage()
 }
 

@@ -14,10 +14,14 @@ import (
 
 // checkStripes clears the Damage of the records that enough shards can decode. The group's own count would not do: after a raid
 // it includes holders whose loss nobody has noticed, and a caller may destroy its original once a document is called readable.
-func (k *CopyChecker) checkStripes(records []*Record) {
+// A document whose copy is lost counts as unreachable for as long as absent holders could supply enough shards.
+func (k *CopyChecker) checkStripes(checked []*Record) {
+	records, mayAwaitShards := checked, k.client.mayAwaitShards()
 	// The first round asks for no more shards than a decoding needs. The second asks for all, and finds those that have moved.
 	for _, checksAllShards := range []bool{false, true} {
-		records = slices.DeleteFunc(slices.Clone(records), func(record *Record) bool { return record.Damage == CodeOK || !record.isDecodable })
+		records = slices.DeleteFunc(slices.Clone(records), func(record *Record) bool {
+			return record.Damage == CodeOK || !record.isDecodable && (checksAllShards || !mayAwaitShards || !IsLoss(record.Damage))
+		})
 		checks := k.fetchStripeChecks(records, checksAllShards)
 		var shards []*Record
 		for _, check := range checks {
@@ -32,6 +36,25 @@ func (k *CopyChecker) checkStripes(records []*Record) {
 			}
 		}
 	}
+	for _, record := range checked {
+		if IsLoss(record.Damage) && record.mayBecomeDecodable {
+			record.Damage = CodeHolderUnreachable
+		}
+	}
+}
+
+func (c *Client) mayAwaitShards() bool { return c.UsesParity() && !c.IsWriteOnly() }
+
+// isAwaitingShards reports whether only holders that the group knows to be absent keep an object from being decoded.
+func (c *Client) isAwaitingShards(ctx context.Context, object target) bool {
+	if !c.mayAwaitShards() {
+		return false
+	}
+	answer, err := callGroup[*protocol.ObjectStripes](ctx, c, object.group, &protocol.GetStripes{Object: object.id}, c.options.Timeout)
+	return err == nil && answer.MayBecomeDecodable && !slices.ContainsFunc(answer.Stripes, func(stripe protocol.StripeLayout) bool {
+		check := newStripeCheck(&Record{Info: Info{ObjectID: object.id}}, stripe, false)
+		return len(check.shards) == check.neededCount
+	})
 }
 
 // probeAliases reads one byte of the column of each shard outside the profile's scope, whose copy it cannot name.
@@ -84,6 +107,7 @@ func (k *CopyChecker) fetchStripeChecks(records []*Record, checksAllShards bool)
 		case CodeOK:
 			mutex.Lock()
 			defer mutex.Unlock()
+			record.mayBecomeDecodable = answer.MayBecomeDecodable
 			for _, stripe := range answer.Stripes {
 				checks = append(checks, newStripeCheck(record, stripe, checksAllShards))
 			}

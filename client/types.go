@@ -54,6 +54,8 @@ type Record struct {
 
 	rangeErr    error // Has the cause of UnreadableRanges.
 	isDecodable bool  // The group knows of enough shards. Their holders have not been asked.
+	// mayBecomeDecodable is that of protocol.ObjectStripes, if a CopyChecker has asked.
+	mayBecomeDecodable bool
 }
 
 // CodeHolderRevoked is the Damage of a document whose holder was revoked or has left.
@@ -86,7 +88,7 @@ func (r Record) describeDamage() error {
 	default:
 		format = "holder %[1]s has not confirmed its copy"
 	}
-	if r.IsProtected && r.Damage != CodeUnrecovered {
+	if (r.IsProtected || r.mayBecomeDecodable) && r.Damage != CodeUnrecovered {
 		format += ", and too few shards of its stripe are available to decode it"
 	}
 	return protocol.NewError(r.Damage, format, r.Holder, r.ObjectID.GetKind())

@@ -54,3 +54,15 @@ A `put` whose pipe had stalled replaced a protected version although the holder 
 The ledger now uses its marks of lost holders too. Marks come late, and only with parity, so the client also confirms each unprotected chunk just before the manifest. It cannot send such a chunk again from a pipe, so it refuses.
 
 After `--accept-stale --accept-loss`, a chunk on a sleeping peer counted as lost, because the group confirmed absences. That consent is about names. A manifest proves that its chunk has existed, so it now stays unrecovered until the recovery has finished.
+
+The same tester saw `export` call a document lost whose holder was revoked and whose shards were on sleeping peers. The witnesses now say whether a stripe would decode if every peer returned that is not retired, as `recover` already asked, and such a document is unreachable.
+
+## The gateway's memory
+
+With the aws CLI and 1.5 GiB, the peak was 311 MB, at the end of the upload; one run. A soft limit of 192 MiB gave 215 MB, so a third was garbage. A fixed limit would make a listing of 2 million keys collect without a pause, so it follows the live heap after each collection.
+A lower `GOGC` would also shrink the small heap of a gateway that serves small requests, and collect more often there.
+
+## Random seeds
+
+`TestChunkSeeds` found no removal of a chunk in use. It found that the object ID zero served as "none" in the search for orphans, which only the simulator has, and that a recovery without a ledger can adopt a discarded chunk of a published upload.
+That one stays: the ledger has the count of a manifest's chunks, and not their indexes. Its seeds also reach a merge after which any ended version is only withheld. The oracle does not model that, and so skips this one rule for this family from the second recovery on.

@@ -12742,8 +12742,8 @@ func (z *ObjectReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ObjectStripes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Record.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Record")
@@ -12757,6 +12757,7 @@ func (z *ObjectStripes) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.MayBecomeDecodable)
 	return
 }
 
@@ -12798,6 +12799,14 @@ func (z *ObjectStripes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayBecomeDecodable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayBecomeDecodable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12816,6 +12825,7 @@ func (z *ObjectStripes) Msgsize() (s int) {
 	for za0001 := range z.Stripes {
 		s += z.Stripes[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

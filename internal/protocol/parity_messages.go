@@ -166,6 +166,8 @@ type GetStripes struct {
 type ObjectStripes struct {
 	Record  Record
 	Stripes []StripeLayout
+	// MayBecomeDecodable means that a stripe would have enough other shards if every holder returned that is not retired.
+	MayBecomeDecodable bool
 }
 
 // ReportSources tells the leader what has gone wrong in a decoding. It is a hint, which the leader checks. The reply is Done.

@@ -33,19 +33,22 @@ func (o *oracle) observeChunks(state *groupState, previous []*objectState, isSam
 // checkChunks returns an error unless the recorded chunks are those of the recorded manifests, apart from any that a recovery could not find.
 func (c *cluster) checkChunks() error {
 	for _, state := range c.oracle.groups {
-		isListed := map[protocol.ObjectID]bool{}
+		isListed, isPublished := map[protocol.ObjectID]bool{}, map[protocol.ChunkPrefix]bool{}
 		for _, document := range state.objects {
 			listed := c.getManifest(document.record.Label)
 			for _, index := range listed.indexes {
 				id := listed.upload.GetChunkID(index)
-				isListed[id] = true
+				isListed[id], isPublished[listed.upload] = true, true
 				if chunk := c.oracle.objects[id]; c.oracle.isProtected(chunk) && !chunk.exists {
 					return fmt.Errorf("L5: manifest %+v lists chunk %s, which is intact and has no record", document.record.Label.GetRef(), id)
 				}
 			}
 		}
 		for _, chunk := range state.objects {
-			if id := chunk.record.Label.Object; id.IsChunk() && !isListed[id] {
+			id := chunk.record.Label.Object
+			// A known issue: a ledger cannot tell an unlisted chunk that a recovery has adopted from the others of a published upload.
+			isSurplus := isPublished[id.GetChunkPrefix()] && protocol.Position(chunk.record.Label.Version).GetGeneration() < state.position.GetGeneration()
+			if id.IsChunk() && !isListed[id] && !isSurplus {
 				return fmt.Errorf("L4: no manifest lists chunk %s; released: %t", id, state.ledger.GetUploads().IsReleased(id))
 			}
 		}

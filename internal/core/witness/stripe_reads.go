@@ -5,6 +5,7 @@ import (
 
 	"custody/internal/core/directory"
 	"custody/internal/core/ledger"
+	"custody/internal/core/ledger/records"
 	"custody/internal/protocol"
 )
 
@@ -20,6 +21,9 @@ func (r *reader) getStripes(id protocol.ObjectID) protocol.Message {
 		return err
 	}
 	reply := &protocol.ObjectStripes{Record: record, Stripes: state.GetStripes().ListLayouts(id)}
+	reply.MayBecomeDecodable = state.GetStripes().IsDecodableFrom(state.GetRecords().FindObject(id), func(shard *records.Object) bool {
+		return shard.Damage == protocol.CodeOK && !r.table.Peers.IsRetired(state.GetRecords().GetHolder(shard))
+	})
 	for index := range reply.Stripes {
 		completeLayout(r.table.Peers, &reply.Stripes[index], func(shard protocol.ObjectID) bool { return shard == id })
 	}

@@ -3,6 +3,7 @@ package clients
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"custody/client"
+	"custody/internal/network/session"
 	"custody/internal/operator/admin"
+	"custody/internal/protocol"
 	"custody/test/breakpoint"
 	"custody/test/e2e/harness"
 	"custody/test/testassert"
@@ -184,6 +187,33 @@ func TestDocumentWithTooFewShardsIsRefusedAndListedAsStranded(t *testing.T) {
 	}
 	harness.StartEachPeer(cluster, killed)
 	cluster.ExpectDocuments(testcluster.Documents{"letters/june": contents})
+}
+
+func TestDocumentIsNotLostWhileAbsentPeersHaveItsShards(t *testing.T) {
+	t.Parallel()
+	cluster, documents := testcluster.Start(t, harness.GetParityOptions()), testcluster.Documents{"letters/june": []byte("Dear Ada")}
+	harness.StoreProtectedDocuments(t, cluster, documents)
+	holder := cluster.GetHolder("letters/june")
+	sleepers := slices.DeleteFunc(listParityHolders(t, cluster), func(peer *testcluster.Peer) bool { return peer == holder })
+	harness.KillEachPeer(sleepers)
+	harness.KillAndRevokePeers(cluster, holder)
+	harness.ExpectOutputText(t, cluster.RunCommand("stat", "letters/june", "--json").Stdout, `"damage":"holder_unreachable"`)
+	cluster.WaitUntil("the group has noticed the absences", func(ctx context.Context) error {
+		record, err := session.CallGroup[*protocol.Record](ctx, cluster.Admin.GetSession(), 0, &protocol.GetRecord{Object: cluster.Client.GetObjectID("letters/june")})
+		if err == nil && record.IsDecodable {
+			_, _ = testcluster.ReadDocument(ctx, cluster.Client, "letters/june", client.GetOptions{}) // It reports the sources that fail.
+			return errors.New("it calls the document decodable")
+		}
+		return err
+	})
+	for _, arguments := range [][]string{{"verify", "letters"}, {"get", "letters/june", "-"}} {
+		if stderr := cluster.RunCommand(arguments...).ExpectExitCode(4).Stderr; strings.Contains(stderr, "is lost") || strings.Contains(stderr, "waiting does not help") {
+			t.Errorf("%q prints %q, expected no loss", arguments, stderr)
+		}
+	}
+	harness.ExpectOutputText(t, cluster.RunCommand("stat", "letters/june", "--json").Stdout, `"damage":"holder_unreachable"`)
+	harness.StartEachPeer(cluster, sleepers)
+	harness.WaitForExitCode(t, cluster, 0, "verify", "letters")
 }
 
 func TestReadTriesOtherSourcesAfterWrongBytes(t *testing.T) {
