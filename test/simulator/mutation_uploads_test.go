@@ -17,4 +17,12 @@ var uploadMutations = []mutation{
 		name: "released chunk leaves a stripe that needs it", file: "core/ledger/uploads/commands.go", unitPackage: "core/ledger", tests: "ChunkThatAStripeNeeds",
 		original: "released[index] = protocol.ObjectID{}", replacement: "_ = index",
 	},
+	{
+		name: "overwrite leaves the chunks of the old version", file: "core/ledger/writes.go", tests: "TestChunkSeeds",
+		original: "l.uploads.ReleaseChunks(target)\n\t\tl.recovery.RecordOverwrite", replacement: "l.recovery.RecordOverwrite",
+	},
+	{
+		name: "published upload stays open until its timeout", file: "core/ledger/uploads/commands.go", tests: "TestChunkSeeds",
+		original: "t.closeUpload(upload)", replacement: "if retained == nil { t.closeUpload(upload) }",
+	},
 }
