@@ -161,7 +161,7 @@ func TestKeyRotationStoresADocumentAgainWhoseNewHolderFailsBeforeItsParity(t *te
 	harness.ExpectWithClient(t, writer, documents)
 }
 
-// interruptRotation ends a rotation of one protected document after its store, and returns the new holder.
+// interruptRotation ends a rotation of one document after its store, and returns the new holder, which it has killed.
 func interruptRotation(t *testing.T, cluster *testcluster.Cluster, writer *client.Client) *testcluster.Peer {
 	issuer := testassert.RequireValue(admin.LoadIssuer(testassert.RequireValue(profile.Load(cluster.GetAdminProfilePath())), cluster.GetAuthorityPath()))
 	ctx, cancel := context.WithCancel(t.Context())
@@ -204,6 +204,31 @@ func TestRepeatedKeyRotationRepairsADocumentThatAnInterruptionHasLeftWithoutPari
 	if report := harness.RunReportCommand[evidenceReport](t, cluster, 0, "stat", "letters/a"); report.Evidence != "valid" || report.Depositor != writer.GetIdentity().ID {
 		t.Errorf("the evidence is %+v, expected that of the writer %s", report, writer.GetIdentity().ID)
 	}
+}
+
+func TestKeyRotationKeepsACopyWhoseParityTheArchiveCannotRestore(t *testing.T) {
+	t.Parallel()
+	options := harness.GetParityOptions()
+	options.PeerCount, options.WitnessCount = 6, 3
+	cluster := testcluster.Start(t, options)
+	harness.CreateCollection(t, cluster, "letters")
+	writer := cluster.OpenClient(harness.InviteToCollections(t, cluster, protocol.RoleWriter, "letters").Path, client.Options{})
+	harness.PutWithClient(t, writer, testcluster.Documents{"letters/a": []byte("contents")})
+	cluster.StartPeer(interruptRotation(t, cluster, writer))
+	copies := testassert.RequireValue(filepath.Glob(filepath.Join(filepath.Dir(cluster.GetAdminProfilePath()), "custody-reseal-*", "*.unprotected")))
+	if len(copies) != 1 {
+		t.Fatalf("the copies are %q, expected one", copies)
+	}
+	// The copy now has the name that it would have if the archive had shrunk since the rotation began.
+	path := strings.TrimSuffix(copies[0], "unprotected") + "protected"
+	testassert.RequireNoError(t, os.Rename(copies[0], path))
+	harness.ExpectOutputText(t, cluster.RunCommand("collection", "rotate-key", "letters").ExpectExitCode(4).Stderr, "1 documents have lost their parity")
+	testassert.RequireValue(os.Stat(path))
+
+	cluster.RunCommand("settings", "set", "parity=off").ExpectExitCode(0)
+	harness.WaitForExitCode(t, cluster, 0, "collection", "rotate-key", "letters")
+	_, err := os.Stat(filepath.Dir(path))
+	testassert.RequireErrorIs(t, err, os.ErrNotExist)
 }
 
 func TestAProfileWithAPassphraseRevealsNoKeyAndKeepsItThroughARenewal(t *testing.T) {
