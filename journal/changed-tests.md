@@ -430,3 +430,8 @@ A reader who wrote none of them compared each with its diff, and ran none of the
 | `TestMutationsAreCaught`, the ported mutations, `observeDeletes`, the simulated `MayLackGroupLabels`, the dashboard's and the holder's tests | As strict. `held_copy_test.go` no longer checks a batch's kind, whose method is gone. |
 | Not listed above: `TestBenchScenariosReportTheirFigures`, `TestSlowReceiverDoesNotDelayRotationPastGracePeriod`, `stripe_model_test.go`, `batch_policy_test.go` | Stricter. The first runs every scenario with parity again, but with 4 groups instead of 16. |
 | `TestOnlyAPeerWithoutAReplicaEvictsIdleClients`, of the section "Idle clients" | As strict: only the clients' own timeout is longer. |
+
+## A read across an overwrite
+
+`TestLargeDocumentBehavesAsOne` failed in CI: the read ended without an error, with all bytes of its own version. The read-ahead of 16 chunks had fetched the whole document before the overwrite, which is right.
+That step now reads 20 chunks, with the same assertion.

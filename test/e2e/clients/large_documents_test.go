@@ -74,6 +74,9 @@ func TestLargeDocumentBehavesAsOne(t *testing.T) {
 	cluster.WaitForSingleCopies(1 + videoChunkCount)
 	cluster.RunCommand("audit").ExpectExitCode(0)
 
+	// A reader has up to 17 chunks after its first byte, so only a longer document needs one after the overwrite.
+	contents = harness.GenerateSeededBytes(3, 20*chunkSize)
+	info = testassert.RequireValue(archive.Put(t.Context(), videoName, bytes.NewReader(contents), client.PutOptions{}))
 	reader := testassert.RequireValue(archive.Get(t.Context(), videoName, client.GetOptions{}))
 	defer reader.Close()
 	testassert.RequireValue(reader.Read(make([]byte, 1)))
