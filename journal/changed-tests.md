@@ -435,3 +435,10 @@ A reader who wrote none of them compared each with its diff, and ran none of the
 
 `TestLargeDocumentBehavesAsOne` failed in CI: the read ended without an error, with all bytes of its own version. The read-ahead of 16 chunks had fetched the whole document before the overwrite, which is right.
 That step now reads 20 chunks, with the same assertion.
+
+## After the second check
+
+`TestLargeDocumentStreamsInBoundedMemory` covers the largest unchunked document again, with a heap of half its size. The quota test now fails below half of the unlimited rate whatever the peers have spent,
+which catches a busy loop. It remains weaker than the former 85%, which the machine's noise alone has missed.
+
+The unit tests of the pacer and of the heap's limit follow the [slow start of an alert and the rule for single bursts](storm-and-heal.md). Nobody else has checked them.

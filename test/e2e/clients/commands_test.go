@@ -79,14 +79,20 @@ func TestResearcherCommandsRefuseOversizedInputWithoutArchive(t *testing.T) {
 func TestLargeDocumentStreamsInBoundedMemory(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	expectBoundedMemory(t, cluster, client.MaxUnchunkedSize, 32)
+	expectBoundedMemory(t, cluster, 256<<20, 200)
+}
+
+func expectBoundedMemory(t *testing.T, cluster *testcluster.Cluster, size int64, maxHeapMegabytes int) {
+	t.Helper()
 	const name = "large/document"
 	expected := sha256.New()
 	put := cluster.NewCommand("put", name, "-")
-	put.Stdin = io.TeeReader(harness.NewSeededReader(1, 256<<20), expected)
-	runInBoundedMemory(t, put)
+	put.Stdin = io.TeeReader(harness.NewSeededReader(1, size), expected)
+	runInBoundedMemory(t, put, maxHeapMegabytes)
 
 	path := filepath.Join(t.TempDir(), "output")
-	runInBoundedMemory(t, cluster.NewCommand("get", name, path))
+	runInBoundedMemory(t, cluster.NewCommand("get", name, path), maxHeapMegabytes)
 	file, err := os.Open(path)
 	testassert.RequireNoError(t, err)
 	defer file.Close()
@@ -98,9 +104,8 @@ func TestLargeDocumentStreamsInBoundedMemory(t *testing.T) {
 
 // runInBoundedMemory reads the heap sizes from the collector's trace, because the
 // peak resident size of a child process includes that of the test before the exec.
-func runInBoundedMemory(t *testing.T, command *testcluster.Command) {
+func runInBoundedMemory(t *testing.T, command *testcluster.Command, maxHeapMegabytes int) {
 	t.Helper()
-	const maxHeapMegabytes = 200
 	command.Env = append(command.Environ(), "GODEBUG=gctrace=1")
 	stderr := command.WaitForOutput().ExpectExitCode(0).Stderr
 	for _, match := range regexp.MustCompile(`->(\d+)->`).FindAllStringSubmatch(stderr, -1) {

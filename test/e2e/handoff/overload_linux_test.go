@@ -93,8 +93,9 @@ func expectRecoveryUnderQuota(t *testing.T, options testcluster.Options, objects
 	expectedRate := min(steady.handoffRate, float64(referenceEnd.sentCount-referenceStart.sentCount)/referenceEnd.time.Sub(referenceStart.time).Seconds())
 	// The rate is the processor time used, divided by the work for each object and by the time for each unit of work.
 	// The last factor is the machine's, and differs even between the two archives. The other two are checked separately.
-	if meanRate < minRateShare*expectedRate && usedQuotaShare < minRateShare {
-		t.Errorf("%.0f objects a second change holder with %.0f%% of the quota, expected %.0f%% of the unlimited %.0f or of the quota",
+	// Equal work has taken up to 1.6 times as long, so below half of the rate the peers spend time on something that is not counted.
+	if meanRate < expectedRate/2 || meanRate < minRateShare*expectedRate && usedQuotaShare < minRateShare {
+		t.Errorf("%.0f objects a second change holder with %.0f%% of the quota, expected %.0f%% of the unlimited %.0f, or half of it and that share of the quota",
 			meanRate, 100*usedQuotaShare, 100*minRateShare, expectedRate)
 	}
 	for resource, count := range meanWork {
