@@ -86,6 +86,7 @@ var failureClasses = map[protocol.Code]failureClass{
 	protocol.CodeOutcomeUnknown:     {exitOutcomeUnknown, "Check with 'custody stat NAME'. The write may still apply, so repeat it only with --if-version."},
 	protocol.CodeMissing:            {exitRefused, repairStep},
 	protocol.CodeCorrupt:            {exitRefused, repairStep},
+	protocol.CodeHolderRevoked:      {exitRefused, "Store the document again with a writer's profile and 'custody import --repair-only'."},
 	protocol.CodeUnrecovered:        {exitRefused, "Ask the administrator to complete 'custody recover-group'. If that lists a kept copy of the document, it must be saved or discarded."},
 	protocol.CodeNotHolder:          {exitRefused, "'custody stat NAME' shows the current holder."},
 }
