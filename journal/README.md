@@ -37,6 +37,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [One rule for "protected"](protected-rule.md)
 - [The first figures of parity on real processes](parity-figures.md)
 - [Home links with parity](home-links-with-parity.md)
+- [The longest hold beside household traffic](household-margin.md)
 - [The keys of a collection](collection-keys.md)
 - [The scope of a credential](collection-scope.md)
 - [The hold and the epoch of a collection](collection-settings.md)
