@@ -5,7 +5,7 @@ Release 0.1.0 (`ebe09b5`) was tuned on loopback and in a data centre. This entry
 
 ## Home links
 
-These three runs of `ebe09b5` alternated with [those of `be4980d`](../docs/performance.md#home-links), under the benchmark that `scripts/build-baseline.sh` builds. To save time
+These three runs of `ebe09b5` alternated with [those of `be4980d`](figures-before-parity.md#home-links), under the benchmark that `scripts/build-baseline.sh` builds. To save time
 they measured one epoch instead of two, and left out `hot-storm` and the mixed links, whose outbound-only peers that release does not support. Up to 5.7% of the packets were late in `full`, and 1.8% elsewhere.
 
 |  | `home` | `full` | `household` | `hot` | `storm` |
@@ -61,7 +61,7 @@ had 2 to 12% of their packets late, and gave up to 4.6 and 1.5 s. The emulation 
 
 ## The safety rules, before stores and wipes were confirmed
 
-The method is that of [the present figures](../docs/performance.md#what-the-safety-rules-cost). The ranges of the two later builds overlap in the second workload, so these runs show no cost of those confirmations.
+The method is that of [the later figures](figures-before-parity.md#what-the-safety-rules-cost). The ranges of the two later builds overlap in the second workload, so these runs show no cost of those confirmations.
 
 | `custody bench --peers 100 --warmup 6s --duration 10s --verify 0.01` | Figure | `71a83a0` | `674b7d2` |
 |---|---|---|---|
