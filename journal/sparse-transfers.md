@@ -99,6 +99,20 @@ With parity and 250,000 due, none of three runs finished within 60 to 100 s: rot
 A further set of single runs had its vCPUs wait for the host for 160 to 370 s each. At 68,000 a second it gave 218 µs with parity, 223 also without overwrites, and 151 without parity, so it does not tell which part of parity costs most.
 A million documents on 8 cores were not all protected 100 s after a load of 24 s, of which the first 60 s are the wait for further stores.
 
+### Fewer groups do not remove parity's cost
+
+Classes make batches small, so we expected fewer groups to restore the dense figures. These runs alternated at 68,000 handoffs a second with a warm-up of 15 s, three each, on a disturbed host: the vCPUs waited 200 to 740 s in each.
+
+| Groups | Figure | `c229af4` | `45069029` |
+|---|---|---|---|
+| 8 | CPU µs per handoff | 122, 158, 141 | 168, 159, 128 |
+| | Read p99, ms | 13, 49, 17 | 51, 25, 13 |
+| 16 | CPU µs per handoff | 142, 125, 157 | 235, 295, 281 |
+| | Thousand handoffs/s | All | **64, 53, 50** |
+| Both | Load, thousand objects/s, while rotation runs | 28 to 81 | 11 to 29 |
+
+With 8 groups the builds are within the noise, apart from the load. With 16 every run fell behind, although 64 groups had kept up. That is unexplained; each such run directly followed one with 8.
+
 ## What stands in the way
 
 - **Raft is two thirds of the messages.** Deferring the appends of the followers outside the majority would save an estimated 13% of them. It was [removed before](fewer-mechanisms.md), and leaves entries on fewer disks.
