@@ -131,7 +131,8 @@ func (r *Reconciler) sendCheck(g *group, done func()) {
 			return
 		}
 		for _, b := range g.batches {
-			if b.check.isNeeded { // It was requested during this check, or did not fit.
+			// It was requested during this check, or did not fit. A batch that is still arriving would have the others checked without a pause.
+			if b.isCheckDue() {
 				r.scheduleCheck(g, max(b.check.dueAt-r.reactor.GetNow(), 0))
 			}
 		}
