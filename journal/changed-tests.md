@@ -383,7 +383,7 @@ A reader who wrote none of them judged the last three rows.
 
 | Test | Change | Finding |
 |---|---|---|
-| `TestLargeDocumentStreamsInBoundedMemory` | It keeps its 256 MiB, which is no longer the largest size. The heap may reach 200 MB instead of 64. | **Weaker, by design:** 16 chunks are in memory. The target is 256 MB. |
+| `TestLargeDocumentStreamsInBoundedMemory`, formerly `TestLargestDocumentStreamsInBoundedMemory` | It keeps its 256 MiB, which is no longer the largest size. The heap may reach 200 MB instead of 64. | **Weaker, by design:** 16 chunks are in memory. The target is 256 MB. |
 | The refusals of oversized input in `clients` and `gateway` | They use the limit of 64 GiB. The Go call announces its size. | As strict for a known size. `TestContentHasherRefusesMoreThanTheLargestDocument` covers a stream. |
 | The case `killed` in `decoding_test.go`; `TestImportRepairsADocumentThatVerifyHasJustReportedAsLost` | 64 MiB instead of 256 and 200. | They act on the one holder of one object, and this is now the largest such object. |
 | The tests of `sealing/collection_test.go`, and `vector_v2.json` | Keyrings are derived instead of random, and the unreleased attributes have a deposit tag, so the vector was written again from a root key. `TestGenerationNumberDoesNotWrapAround` went with `AddGeneration`. | As strict; the vector also fixes the derivation. |
