@@ -71,7 +71,7 @@ func (c *Client) openDecodedBody(decoding *operation.Decoding) (io.ReadCloser, e
 	body.Reader, err = parity.NewMemberReader(parity.NewStripe(decoding.Stripe), decoding.Label.Object.GetSlot(), sources, decoding.Offset, decoding.Length)
 	if err != nil {
 		_ = body.Close()
-		// The code of the cause would blame the caller's arguments.
+		// The code of the cause would attribute the failure to the caller's arguments.
 		return nil, classifyError(CodeInternal, err, "the group has reported an invalid stripe %s", decoding.Stripe.ID)
 	}
 	return body, nil

@@ -45,7 +45,7 @@ func newObstacleError(obstacle protocol.ParityObstacle) error {
 	case protocol.ObstacleTooFewPeers:
 		cause = errors.New("it has too few peers that take parity")
 	default:
-		cause = errors.New("its peers have no room")
+		cause = errors.New("its peers have no space")
 	}
 	return &obstacleError{cause}
 }

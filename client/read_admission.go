@@ -11,7 +11,7 @@ import (
 const readSlotsPerCore = 256
 
 // readAdmission makes the reads that a Client has no CPU for wait outside its event loop. Inside it they would
-// delay the replies to all others, which would then time out and blame their holders and witnesses.
+// delay the replies to all others, which would then time out and report their holders and witnesses as failed.
 type readAdmission struct {
 	slots chan struct{}
 	// slotLifetime frees the slot of a read that waits for the network, so that distant or failed peers cannot block other reads.

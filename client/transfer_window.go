@@ -21,18 +21,18 @@ type transferWindow struct {
 	minSize           float64
 	minQueuedDuration time.Duration
 
-	mutex        sync.Mutex
-	hasRoom      sync.Cond
-	size         float64
-	runningCount int
-	fastest      time.Duration
-	releasedAt   time.Time
-	shrunkAt     time.Time // Zero until the first reduction; until then the window doubles every round.
+	mutex         sync.Mutex
+	slotAvailable sync.Cond
+	size          float64
+	runningCount  int
+	fastest       time.Duration
+	releasedAt    time.Time
+	shrunkAt      time.Time // Zero until the first reduction; until then the window doubles every round.
 }
 
 func newTransferWindow(minSize float64, minQueuedDuration time.Duration) *transferWindow {
 	w := &transferWindow{size: minSize, minSize: minSize, minQueuedDuration: minQueuedDuration}
-	w.hasRoom.L = &w.mutex
+	w.slotAvailable.L = &w.mutex
 	return w
 }
 
@@ -41,7 +41,7 @@ func (w *transferWindow) acquireSlot(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		w.hasRoom.Broadcast()
+		w.slotAvailable.Broadcast()
 	})()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -49,7 +49,7 @@ func (w *transferWindow) acquireSlot(ctx context.Context) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		w.hasRoom.Wait()
+		w.slotAvailable.Wait()
 	}
 	w.runningCount++
 	return nil
@@ -67,7 +67,7 @@ func (w *transferWindow) releaseIdleSlot() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.runningCount, w.releasedAt = w.runningCount-1, time.Now()
-	w.hasRoom.Broadcast()
+	w.slotAvailable.Broadcast()
 }
 
 // releaseSlot records a transfer that ran from start to end.
@@ -93,7 +93,7 @@ func (w *transferWindow) releaseSlotWithin(start, end time.Time, growthLimit flo
 		w.size = min(w.size+1/w.size, maxWindowSize)
 	}
 	w.runningCount, w.releasedAt = w.runningCount-1, time.Now()
-	w.hasRoom.Broadcast()
+	w.slotAvailable.Broadcast()
 }
 
 // hasShrunkSince reports whether a transfer that ended after start was queued.

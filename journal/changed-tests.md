@@ -442,3 +442,42 @@ That step now reads 20 chunks, with the same assertion.
 which catches a busy loop. It remains weaker than the former 85%, which the machine's noise alone has missed.
 
 The unit tests of the pacer and of the heap's limit follow the [slow start of an alert and the rule for single bursts](storm-and-heal.md). Nobody else has checked them.
+
+## Renamed to standard vocabulary
+
+No assertion, limit or seed changed. `TestDoctorOfAStoppedPeerAppliesItsStorageLimit` follows the message, which now says "space" for "room".
+
+| Former name | Name |
+|---|---|
+| `TestSweepBlamesExactlyTheSilentTargets` | `TestSweepReportsExactlyTheSilentTargets` |
+| `TestSweepBehindADeadLinkBlamesNoTarget` | `TestSweepBehindADeadLinkReportsNoTarget` |
+| `TestPeerIsNotBlamedForADialThatAStallHasStarved` | `TestPeerIsNotReportedForADialThatAStallHasStarved` |
+| `TestInterruptedGetBlamesNoHolder` | `TestInterruptedGetReportsNoHolderFailure` |
+| `TestInterruptedStatBlamesNoHolder` | `TestInterruptedStatReportsNoHolderFailure` |
+| `TestCommandsBlameNothingBehindASlowLink` | `TestCommandsReportNoFailureBehindASlowLink` |
+| `TestListingBehindADeadLinkBlamesNoGroup` | `TestListingBehindADeadLinkReportsNoGroupFailure` |
+| `TestVerifyStopsAtADeadLinkAndBlamesNoDocument` | `TestVerifyStopsAtADeadLinkAndReportsNoDocument` |
+| `TestAuditBlamesNobodyUnderRotationFillsAndDeletes` | `TestAuditReportsNoFindingUnderRotationFillsAndDeletes` |
+| `TestStoreThatStartsAtItsDeadlineBlamesNoReceiver` | `TestStoreThatStartsAtItsDeadlineReportsNoReceiverFailure` |
+| `TestRestoredWitnessesBlameNoDiskOfARunningHolder` | `TestRestoredWitnessesCauseNoDiskFaultOfARunningHolder` |
+| `TestSickPeerGetsNoWorkAndFailsNoStore` | `TestFaultyPeerGetsNoWorkAndFailsNoStore` |
+| `TestReadBudgetLeavesRoomBesideAPopularDocument` | `TestReadBudgetLeavesCapacityBesideAPopularDocument` |
+| `TestStoresLeaveRoomForRotationAndAStorm` | `TestStoresLeaveSpaceForRotationAndAStorm` |
+| `TestStoreSplitsABatchForWhichNoPeerHasRoom` | `TestStoreSplitsABatchForWhichNoPeerHasSpace` |
+| `TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas` | `TestStoresLeaveSpaceForAnEvacuationWithUnequalQuotas` |
+| `TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas` | `TestStoresLeaveSpaceForAnEvacuationWithManyUnequalQuotas` |
+| `TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas` | `TestStoresLeaveSpaceForAnEvacuationBesideFewLargeQuotas` |
+| `TestRefusedStoreReportsTheFailureOfTheOnlyReceiverWithRoom` | `TestRefusedStoreReportsTheFailureOfTheOnlyReceiverWithSpace` |
+| `TestPeerInDangerBecomesEmptyAlthoughNoPeerHasRoomForParity` | `TestPeerInDangerBecomesEmptyAlthoughNoPeerHasSpaceForParity` |
+| `TestStoppingPeerKeepsParityThatNoPeerHasRoomFor` | `TestStoppingPeerKeepsParityThatNoPeerHasSpaceFor` |
+| `TestDeletesSucceedInAnArchiveWithoutRoomForParity` | `TestDeletesSucceedInAnArchiveWithoutSpaceForParity` |
+| `TestEncoderGivesUpOnASourceThatTrickles` | `TestEncoderAbandonsASlowSource` |
+| `TestEncoderGivesUpOnASourceThatTricklesAfterTheFirstRange` | `TestEncoderAbandonsASlowSourceAfterTheFirstRange` |
+| `TestMonitorWithADamagedLogVouchesForNoEarlierPosition` | `TestMonitorWithADamagedLogConfirmsNoEarlierPosition` |
+| `TestEvacuatingMonitorEmptiesItsLogAndStillVouches` | `TestEvacuatingMonitorEmptiesItsLogAndStillConfirmsPositions` |
+| `TestVolatileWatermarkOfAFormerMachineDoesNotVouchForItsCopy` | `TestVolatileWatermarkOfAFormerMachineDoesNotValidateItsCopy` |
+| `TestDoctorThroughAReadOnlyMountBelievesTheRunningPeer` | `TestDoctorThroughAReadOnlyMountUsesTheReportOfTheRunningPeer` |
+| `TestClientThatKnowsANewerRouteBelievesNoRestoredWitness` | `TestClientThatKnowsANewerRouteTrustsNoRestoredWitness` |
+| `TestLeaseOfStoppedClocksDoesNotConvinceAnIsolatedClient` | `TestIsolatedClientRejectsTheLeaseOfStoppedClocks` |
+| `TestPeersWithFullDisksDoNotCrowdOutRecruitment` | `TestPeersWithFullDisksDoNotBlockRecruitment` |
+| `TestGeneralShutdownPilesNoSeatsOnTheLastPeers` | `TestGeneralShutdownConcentratesNoSeatsOnTheLastPeers` |

@@ -119,17 +119,17 @@ scan_disks early
 sleep_until $((heal_at - 10))
 scan_disks late
 sleep_until "$heal_at"
-powerless=$((machine_count - 1))
-for path in "$directory/$powerless"/logs/*.pid; do
-  if grep -qsaF "$directory/$powerless/peers/" "/proc/$(<"$path")/cmdline"; then kill -KILL "$(<"$path")"; fi
+stopped_machine=$((machine_count - 1))
+for path in "$directory/$stopped_machine"/logs/*.pid; do
+  if grep -qsaF "$directory/$stopped_machine/peers/" "/proc/$(<"$path")/cmdline"; then kill -KILL "$(<"$path")"; fi
 done
-rm -rf "${directory:?}/runtime/$powerless"
+rm -rf "${directory:?}/runtime/$stopped_machine"
 nft delete table ip split
 healed_at=$EPOCHSECONDS
 list_lasting_duplicates "$directory/early.scan" "$directory/late.scan" >"$directory/spares"
-report "the split is healed after $((healed_at - split_at)) s, and left $(count_spares <"$directory/spares") spare copies; machine $powerless is off"
+report "the split is healed after $((healed_at - split_at)) s, and left $(count_spares <"$directory/spares") spare copies; machine $stopped_machine is off"
 sleep_until $((healed_at + 20))
-run_step "$powerless" start
+run_step "$stopped_machine" start
 while scan_disks healed; do
   spare_count=$(list_lasting_duplicates "$directory/spares" "$directory/healed.scan" | count_spares)
   report "$spare_count of those spare copies remain $((EPOCHSECONDS - healed_at)) s after the heal"

@@ -65,7 +65,7 @@ const (
 	SeriesOneOffGet         SeriesName = "one_off_get"
 	SeriesDirectRead        SeriesName = "direct_read"  // The answered reads that the holder served.
 	SeriesDecodedRead       SeriesName = "decoded_read" // The other answered reads.
-	// SeriesProtection runs from the acknowledgement of a write until its version is protected. Nothing hurries the leader.
+	// SeriesProtection runs from the acknowledgement of a write until its version is protected. No request expedites the leader's plan.
 	SeriesProtection        SeriesName = "time_to_protection"
 	SeriesAwaitedProtection SeriesName = "put_wait_protected"
 )

@@ -115,7 +115,7 @@ func findViolations(result *Result) []string {
 	addViolation(int64(operations.Counts[VerdictWrong]), "wrong answers")
 	addViolation(int64(operations.Counts[VerdictLost]), "reads of a missing or corrupt copy")
 
-	// A repetition verifies the contents, but does not excuse the first refusal.
+	// A repetition verifies the contents, but the first refusal still counts.
 	countRefusals := func(verdict Verdict) int64 {
 		return int64(max(result.RefusedFirstReadBacks.Counts[verdict], result.ReadBack.Counts[verdict]))
 	}

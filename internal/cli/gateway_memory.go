@@ -7,7 +7,7 @@ import (
 	"runtime/metrics"
 )
 
-// baseMemoryLimit leaves room for the program's own pages within 256 MB. journal/large-documents.md has the measurements.
+// baseMemoryLimit leaves headroom for the program's own pages within 256 MB. journal/large-documents.md has the measurements.
 const baseMemoryLimit = 192 << 20
 
 // limitMemory keeps the garbage of large transfers from doubling the process, whose buffers are cheap to scan.

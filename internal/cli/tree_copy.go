@@ -27,7 +27,7 @@ type treeReport struct {
 	SkippedCount     int64 `json:"skipped_count"` // Only with --repair-only.
 	FailedCount      int64 `json:"failed_count"`
 	ByteCount        int64 `json:"byte_count"`
-	UnprotectedCount int64 `json:"unprotected_count,omitempty"` // Only if an import has waited in vain.
+	UnprotectedCount int64 `json:"unprotected_count,omitempty"` // Only if an import's wait for parity has failed.
 }
 
 // fileFailure is the JSON form of one file's failure.

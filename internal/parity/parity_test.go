@@ -185,7 +185,7 @@ func TestDeriveFindsRecordedParityOfOtherColumns(t *testing.T) {
 		"as an output":                {columns, {stale}},
 	} {
 		_, err := f.deriveShards(shards[0], shards[1])
-		if _, blamesSource := errors.AsType[*SourceError](err); blamesSource || !errors.Is(err, ErrWrongParity) || protocol.GetCode(err) != protocol.CodeCorrupt {
+		if _, isSourceError := errors.AsType[*SourceError](err); isSourceError || !errors.Is(err, ErrWrongParity) || protocol.GetCode(err) != protocol.CodeCorrupt {
 			t.Errorf("%s: error is %v, expected code corrupt for a computed shard", name, err)
 		}
 	}

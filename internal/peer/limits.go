@@ -172,7 +172,7 @@ func (m *limitMonitor) saveUsage(usage allowance.Usage) {
 	}
 }
 
-// getAvailableBytes returns the room for copies within the storage and the monthly traffic.
+// getAvailableBytes returns the space for copies within the storage and the monthly traffic.
 func (p *Peer) getAvailableBytes() int64 {
 	return min(p.disk.store.GetAvailableBytes(), max(p.limitMonitor.loadLimit.Load()-p.disk.store.GetBusyBytes(), 0))
 }

@@ -84,8 +84,8 @@ func (s CollectionSet) ReservesName(name SealedName) bool {
 	return known.ID != NoCollection && !known.IsWithdrawn
 }
 
-// FindRival returns the state that has the name or else the ID of state, or the zero value.
-func (s CollectionSet) FindRival(state Collection) Collection {
+// FindConflictingState returns the state that has the name or else the ID of state, or the zero value.
+func (s CollectionSet) FindConflictingState(state Collection) Collection {
 	if known := s.FindByName(state.Name); known.ID != NoCollection {
 		return known
 	}
@@ -101,7 +101,7 @@ func (s *CollectionSet) MergeStates(states ...Collection) (hasChanged bool) {
 			if merged := (*s)[index].MergeState(state); !merged.HasState((*s)[index]) {
 				*s, hasChanged = slices.Replace(slices.Clone(*s), index, index+1, merged), true
 			}
-		case state.isValid() && len(*s) < MaxCollectionCount && s.FindRival(state).ID == NoCollection:
+		case state.isValid() && len(*s) < MaxCollectionCount && s.FindConflictingState(state).ID == NoCollection:
 			*s, hasChanged = slices.Insert(slices.Clone(*s), index, state), true
 		}
 	}
@@ -128,7 +128,7 @@ type ChangeCollection struct {
 	State Collection
 }
 
-// CollectionStates has the result of CollectionSet.FindRival for each requested state, after the command.
+// CollectionStates has the result of CollectionSet.FindConflictingState for each requested state, after the command.
 type CollectionStates struct {
 	States []Collection
 }

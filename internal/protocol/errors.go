@@ -27,7 +27,7 @@ const (
 	CodeOutcomeUnknown          // The write may or may not have been applied.
 	CodeMissing                 // The recognized holder does not have the copy.
 	CodeCorrupt                 // The copy failed verification.
-	CodeUnrecovered             // Group recovery cannot vouch for the object.
+	CodeUnrecovered             // Group recovery cannot confirm the object.
 	CodeNotHolder               // The peer is not the object's recognized holder.
 	CodeAlreadyApplied          // Another request applied a store item with the same key.
 	CodeHolderRevoked           // The recognized holder was revoked or has left, and never serves again.

@@ -36,7 +36,7 @@ type Offer struct {
 	FairByteCount int64 // Unused.
 	// Kind is that of the offered objects. A derivation has KindDocument if it rebuilds one, or if a write awaits it.
 	Kind ObjectKind
-	// IsRepair marks a derivation for stripes that exist, and IsUrgent one that cannot wait until the uplink has room, such as that of a recent store.
+	// IsRepair marks a derivation for stripes that exist, and IsUrgent one that cannot wait until the uplink has capacity, such as that of a recent store.
 	IsRepair, IsUrgent bool
 	Collection         CollectionID // As in BatchClass.
 }
@@ -55,9 +55,9 @@ type LoadReport struct {
 	ObjectCount int   // The documents that the peer holds or expects.
 	ByteCount   int64 // The bytes that it sends in one epoch: those documents, and ParityLoad.
 	Uplink      int64 // Bytes per second, or zero if no limit is known.
-	IsDeclined  bool  // The offer has a ShareLimit, and the peer exceeds it or has no room on its link. Nothing is reserved.
+	IsDeclined  bool  // The offer has a ShareLimit, and the peer exceeds it or has no capacity on its link. Nothing is reserved.
 	IsBehind    bool  // Its own handoffs are late, or its downlink is full.
-	Storage     int64 // The bytes that it holds or has room for.
+	Storage     int64 // The bytes that it holds or has space for.
 	// IsFull accompanies IsDeclined if the peer has no storage for the transfer, so it also refuses an offer without a ShareLimit.
 	IsFull bool
 	// ParityByteCount is the parity that the peer holds or expects, and ParityLoad the part of it that moves in one epoch.

@@ -52,7 +52,7 @@ type RemoveParity struct {
 	IsParityOff bool
 }
 
-// ReleaseParity gives up parity objects that the caller cannot hand off, and has no room or no time to keep. The reply is Done.
+// ReleaseParity gives up parity objects that the caller cannot hand off, and has no space or no time to keep. The reply is Done.
 // The ledger skips one that an unavailable member still needs.
 type ReleaseParity struct {
 	Copies []CopyRef // At most MaxCopyRefCount.

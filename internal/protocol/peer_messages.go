@@ -86,7 +86,7 @@ type WitnessCounters struct {
 	ElectionCount    uint64 // Cumulative, as are the next two fields.
 	ReplacementCount uint64
 	RetiredCount     uint64
-	// WaitingCount replicas cannot vouch for their disk after a restart, and wait for the voters AwaitedPeers.
+	// WaitingCount replicas cannot verify their disk after a restart, and wait for the voters AwaitedPeers.
 	WaitingCount int
 	AwaitedPeers []PeerID
 	// UntrustedCount also includes the replicas whose restart check is still running.

@@ -332,20 +332,20 @@ type ClassCollector struct {
 	Room  int
 }
 
-// TakeCollector returns the collector of class and subtracts count from its room, or returns zero if count objects do not fit.
+// TakeCollector returns the collector of class and subtracts count from its free slots, or returns zero if count objects do not fit.
 func (h *PlacementHints) TakeCollector(class BatchClass, count int) PeerID {
-	peer, room := h.Collector, &h.CollectorRoom
+	peer, freeSlotCount := h.Collector, &h.CollectorRoom
 	if class.Slots != 0 {
 		index := slices.IndexFunc(h.ClassCollectors, func(collector ClassCollector) bool { return collector.Class == class })
 		if index < 0 {
 			return 0
 		}
-		peer, room = h.ClassCollectors[index].Peer, &h.ClassCollectors[index].Room
+		peer, freeSlotCount = h.ClassCollectors[index].Peer, &h.ClassCollectors[index].Room
 	}
-	if count > *room {
+	if count > *freeSlotCount {
 		return 0
 	}
-	*room -= count
+	*freeSlotCount -= count
 	return peer
 }
 

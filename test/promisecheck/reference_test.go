@@ -10,7 +10,7 @@ import (
 	"custody/client"
 )
 
-// Generated versions are multiples of versionStep, which leaves room for those of puts with an unknown outcome.
+// Generated versions are multiples of versionStep, which leaves headroom for those of puts with an unknown outcome.
 const (
 	versionStep         = 10
 	maxGeneratedVersion = 3 * versionStep

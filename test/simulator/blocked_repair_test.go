@@ -49,7 +49,7 @@ func TestEvacuatingWitnessIsReleasedBesideOneThatCannotBeReplaced(t *testing.T) 
 	}
 }
 
-func TestPeersWithFullDisksDoNotCrowdOutRecruitment(t *testing.T) {
+func TestPeersWithFullDisksDoNotBlockRecruitment(t *testing.T) {
 	t.Parallel()
 	const fullCount = 20
 	size := shape{peerCount: 12, groupCount: 8, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: time.Hour}

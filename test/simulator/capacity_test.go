@@ -163,7 +163,7 @@ func TestLargeDocumentFindsTheFewFastPeers(t *testing.T) {
 	})
 }
 
-func TestStoresLeaveRoomForRotationAndAStorm(t *testing.T) {
+func TestStoresLeaveSpaceForRotationAndAStorm(t *testing.T) {
 	t.Parallel()
 	runScript(t, createHomeShape(0.1), func(c *cluster) {
 		const quota = 24 * homeDocumentSize
@@ -185,7 +185,7 @@ func TestStoresLeaveRoomForRotationAndAStorm(t *testing.T) {
 	})
 }
 
-func TestStoreSplitsABatchForWhichNoPeerHasRoom(t *testing.T) {
+func TestStoreSplitsABatchForWhichNoPeerHasSpace(t *testing.T) {
 	t.Parallel()
 	size := spareShape
 	size.objectCount = 200
@@ -251,14 +251,14 @@ func (c *cluster) fillUnequalQuotas(largeCount int, largeQuota, smallQuota int64
 	return nil
 }
 
-func TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas(t *testing.T) {
+func TestStoresLeaveSpaceForAnEvacuationWithUnequalQuotas(t *testing.T) {
 	t.Parallel()
 	testassert.SkipIfShort(t)
 	size := shape{peerCount: 12, groupCount: 4, witnessCount: 3, objectCount: 340, clientCount: 1, epoch: 20 * time.Second}
 	runScript(t, size, func(c *cluster) { c.assertNoError(c.fillUnequalQuotas(2, 12e6, 5e6)) })
 }
 
-func TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas(t *testing.T) {
+func TestStoresLeaveSpaceForAnEvacuationWithManyUnequalQuotas(t *testing.T) {
 	t.Parallel()
 	testassert.SkipIfShort(t)
 	size := shape{peerCount: 60, groupCount: 4, witnessCount: 3, objectCount: 850, clientCount: 1, epoch: 20 * time.Second}
@@ -268,7 +268,7 @@ func TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas(t *testing.T) {
 	testassert.RequireNoError(t, violation)
 }
 
-func TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas(t *testing.T) {
+func TestStoresLeaveSpaceForAnEvacuationBesideFewLargeQuotas(t *testing.T) {
 	t.Parallel()
 	testassert.SkipIfShort(t)
 	size := shape{peerCount: 24, groupCount: 4, witnessCount: 3, objectCount: 850, clientCount: 1, epoch: 20 * time.Second}

@@ -300,7 +300,7 @@ func TestBulkLoadGoesBeforeItsEncodingForHalfAnEpoch(t *testing.T) {
 	})
 }
 
-func TestEncoderGivesUpOnASourceThatTrickles(t *testing.T) {
+func TestEncoderAbandonsASlowSource(t *testing.T) {
 	t.Parallel()
 	runEncodedScript(t, 1<<20, func(c *cluster) {
 		reports, damaged := c.collectReports(), c.startRebuild()

@@ -16,7 +16,7 @@ type diskDamage struct {
 	tearsSectors          bool    // An interrupted write can destroy the labels that share its physical sector.
 	hasCausedDamage       bool    // By a fault that justifies refusing transfers.
 	// A restarted holder cannot tell a copy that it has lost from one whose handoff the restored witnesses have forgotten.
-	mayBlameForgottenHandoffs bool
+	mayReportForgottenHandoffs bool
 
 	rereadDuration, totalRereadDuration time.Duration // Of FindReadable, for one copy and for all so far.
 
@@ -195,9 +195,9 @@ func (d *disk) LoadDamageRecord() holder.DamageRecord { return d.damageRecord }
 
 // SaveDamageRecord implements holder.Store.
 func (d *disk) SaveDamageRecord(record holder.DamageRecord) {
-	isMisled := d.mayBlameForgottenHandoffs && len(record.LostTransfers) > 0
-	if record.FaultCount > 0 && !d.hasCausedDamage && !isMisled {
-		d.host.cluster.failRun("peer %s blames its healthy disk for %d faults", d.host, record.FaultCount)
+	hasLostTransfers := d.mayReportForgottenHandoffs && len(record.LostTransfers) > 0
+	if record.FaultCount > 0 && !d.hasCausedDamage && !hasLostTransfers {
+		d.host.cluster.failRun("peer %s reports %d faults of its healthy disk", d.host, record.FaultCount)
 	}
 	d.damageRecord = record
 }

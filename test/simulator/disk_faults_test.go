@@ -38,7 +38,7 @@ func TestCorruptingDiskReceivesNothingUntilItIsCleared(t *testing.T) {
 	})
 }
 
-// The oracle fails the run if a sender blames its disk, or if a record shows damage.
+// The oracle fails the run if a sender reports a fault of its disk, or if a record shows damage.
 func TestReceiverWithBadMemoryDisablesNoSender(t *testing.T) {
 	t.Parallel()
 	runScript(t, manyObjectsShape, func(c *cluster) {

@@ -35,7 +35,7 @@ func (c *cluster) restoreAfterPowerFailure(backups []hostBackup, entryCount int)
 	c.oracle.hasForked = true
 	c.cutPowerOfAllHosts()
 	for _, h := range c.hosts {
-		h.disk.mayBlameForgottenHandoffs = true
+		h.disk.mayReportForgottenHandoffs = true
 	}
 	c.RunFor(time.Minute)
 	restored := c.restoreWitnesses(backups)

@@ -51,7 +51,7 @@ func TestStoreThatIsSuspendedBeyondItsDeadlineLearnsItsOutcome(t *testing.T) {
 	})
 }
 
-func TestStoreThatStartsAtItsDeadlineBlamesNoReceiver(t *testing.T) {
+func TestStoreThatStartsAtItsDeadlineReportsNoReceiverFailure(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, minimalShape, func(c *cluster) {
 		cl, isDone := c.clients[0], false
@@ -71,7 +71,7 @@ func TestStoreThatStartsAtItsDeadlineBlamesNoReceiver(t *testing.T) {
 	})
 }
 
-func TestRefusedStoreReportsTheFailureOfTheOnlyReceiverWithRoom(t *testing.T) {
+func TestRefusedStoreReportsTheFailureOfTheOnlyReceiverWithSpace(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, minimalShape, func(c *cluster) {
 		const size = 3_000_000

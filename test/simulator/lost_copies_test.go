@@ -52,7 +52,7 @@ func TestPeerThatLostCopiesReceivesNothingUntilItIsCleared(t *testing.T) {
 }
 
 // The group names a copy that its holder has since handed off.
-func TestRestoredWitnessesBlameNoDiskOfARunningHolder(t *testing.T) {
+func TestRestoredWitnessesCauseNoDiskFaultOfARunningHolder(t *testing.T) {
 	t.Parallel()
 	size := spareShape
 	size.lacksMonitors = true
@@ -72,6 +72,6 @@ func TestRestoredWitnessesBlameNoDiskOfARunningHolder(t *testing.T) {
 		c.RunFor(time.Minute)
 		c.readFirstObject()
 		c.waitForCondition(time.Minute, "the group has recorded the loss", func() bool { return len(former.node.Holder.GetStatus().Damaged) > 0 })
-		c.assertTrue(!former.isDiskRefused(), "peer %s blames its disk", former)
+		c.assertTrue(!former.isDiskRefused(), "peer %s reports a fault of its disk", former)
 	})
 }

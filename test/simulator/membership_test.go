@@ -43,7 +43,7 @@ func TestAbsentPeersGetNoWorkAndNewPeerGetsSome(t *testing.T) {
 	})
 }
 
-func TestSickPeerGetsNoWorkAndFailsNoStore(t *testing.T) {
+func TestFaultyPeerGetsNoWorkAndFailsNoStore(t *testing.T) {
 	t.Parallel()
 	for fault, injectFault := range map[protocol.RefusalReason]func(*host) (undo func()){
 		protocol.RefusalCannotDial: (*host).blockDialling,
@@ -60,7 +60,7 @@ func TestSickPeerGetsNoWorkAndFailsNoStore(t *testing.T) {
 			t.Parallel()
 			runScript(t, spareShape, func(c *cluster) {
 				c.loadObjects(smallObjectSize)
-				sick := c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) })[0]
+				faulty := c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) })[0]
 				storeFor := func(duration time.Duration) {
 					for end := c.GetNow() + duration; c.GetNow() < end; {
 						start := c.GetNow()
@@ -68,14 +68,14 @@ func TestSickPeerGetsNoWorkAndFailsNoStore(t *testing.T) {
 						c.assertTrue(c.GetNow()-start < 10*time.Second, "a store took %s, expected less than 10s", c.GetNow()-start)
 					}
 				}
-				undo, injectedAt := injectFault(sick), c.GetNow()
-				count := c.countWorkRequests(func(id protocol.PeerID) bool { return id == sick.record.ID && c.GetNow()-injectedAt > 30*time.Second })
+				undo, injectedAt := injectFault(faulty), c.GetNow()
+				count := c.countWorkRequests(func(id protocol.PeerID) bool { return id == faulty.record.ID && c.GetNow()-injectedAt > 30*time.Second })
 				storeFor(time.Minute)
-				actual := sick.node.Holder.GetRefusalReason()
+				actual := faulty.node.Holder.GetRefusalReason()
 				c.assertTrue(actual == fault && *count == 0, "the peer reports %q and got %d requests for work, expected %q and none", actual, *count, fault)
 				undo()
 				storeFor(time.Minute)
-				c.assertTrue(*count > 0 && sick.node.Holder.GetRefusalReason() == protocol.RefusalNone, "the peer got no work after its fault ended")
+				c.assertTrue(*count > 0 && faulty.node.Holder.GetRefusalReason() == protocol.RefusalNone, "the peer got no work after its fault ended")
 				c.checkConvergence()
 			})
 		})

@@ -92,14 +92,14 @@ func TestFalseReportsMarkNoHolderAndCauseFewPings(t *testing.T) {
 	t.Parallel()
 	runScript(t, repairShape, func(c *cluster) {
 		c.freezeFullStripes()
-		leader, accused := c.getLeader(), c.getHolder(c.objects[0])
+		leader, reportedHolder := c.getLeader(), c.getHolder(c.objects[0])
 		pingCount := c.countMessages(func(from, to *host, message protocol.Message) bool {
 			_, isPing := message.(*protocol.Ping)
-			return isPing && from == leader && to == accused
+			return isPing && from == leader && to == reportedHolder
 		})
 		clients, start := []*client{c.clients[0], c.startClient(protocol.RoleReader), c.startClient(protocol.RoleReader)}, c.GetNow()
 		for index := 0; c.GetNow()-start < 4*protocol.GracePeriod; index++ {
-			_, err := requestGroup[*protocol.Done](c, clients[index%len(clients)], &protocol.ReportSources{FailedHolders: []protocol.PeerID{accused.record.ID}})
+			_, err := requestGroup[*protocol.Done](c, clients[index%len(clients)], &protocol.ReportSources{FailedHolders: []protocol.PeerID{reportedHolder.record.ID}})
 			c.assertNoError(err)
 			c.assertNoHolderIsMarked(100 * time.Millisecond)
 		}

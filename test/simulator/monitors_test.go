@@ -132,7 +132,7 @@ func TestRestoredWitnessesNeedTwoMonitorsThatHaveARecord(t *testing.T) {
 	}
 }
 
-func TestMonitorWithADamagedLogVouchesForNoEarlierPosition(t *testing.T) {
+func TestMonitorWithADamagedLogConfirmsNoEarlierPosition(t *testing.T) {
 	t.Parallel()
 	runMonitoredScript(t, minimalShape, func(c *cluster, monitors []*host) {
 		backups := c.backUpWitnesses()
@@ -282,7 +282,7 @@ func TestMonitorsStopAGroupWhoseWitnessesAreAllRestored(t *testing.T) {
 	}
 }
 
-func TestEvacuatingMonitorEmptiesItsLogAndStillVouches(t *testing.T) {
+func TestEvacuatingMonitorEmptiesItsLogAndStillConfirmsPositions(t *testing.T) {
 	t.Parallel()
 	runMonitoredScript(t, minimalShape, func(c *cluster, monitors []*host) {
 		witnesses := c.listWitnesses()
@@ -401,7 +401,7 @@ func runSilentVoterScenario(c *cluster) {
 	if len(restored) > 1 {
 		c.oracle.hasForked = true
 		for _, h := range c.hosts {
-			h.disk.mayBlameForgottenHandoffs, h.disk.wasRestored = true, true // A foreign copy disqualifies intact replicas too.
+			h.disk.mayReportForgottenHandoffs, h.disk.wasRestored = true, true // A foreign copy disqualifies intact replicas too.
 		}
 	}
 	for _, backup := range restored {

@@ -26,7 +26,7 @@ var holderMutations = []mutation{
 		original: "lacksDigests := !hasDigests", replacement: "lacksDigests := false && !hasDigests",
 	},
 	{
-		name: "receiver believes the labels of a store", file: "core/holder/receive.go", tests: "DiffersFromItsPrepareStore",
+		name: "receiver trusts the labels of a store", file: "core/holder/receive.go", tests: "DiffersFromItsPrepareStore",
 		original: "r.runLeaderChecks(incoming, header.Labels,", replacement: "r.runLeaderChecks(incoming, nil,",
 	},
 	{
@@ -117,7 +117,7 @@ var holderMutations = []mutation{
 		original: "return !f.isCleared &&", replacement: "return false &&",
 	},
 	{
-		name: "restored witnesses disable a running holder", file: "core/holder/lost_copies.go", tests: "BlameNoDisk",
+		name: "restored witnesses disable a running holder", file: "core/holder/lost_copies.go", tests: "CauseNoDiskFault",
 		original: "(!hasReceived || transfer < first)", replacement: "(!hasReceived || transfer < first || true)",
 	},
 	{
@@ -157,7 +157,7 @@ var holderMutations = []mutation{
 		original: "if len(r.scrubber.selectVerifiedCopies(intact)) == len(intact) {", replacement: "if true {",
 	},
 	{
-		name: "receiver disowns a store that it will commit", file: "core/holder/receive.go", tests: "RestartedReceiverCommitsAStore",
+		name: "receiver reports failure of a store that it will commit", file: "core/holder/receive.go", tests: "RestartedReceiverCommitsAStore",
 		original: "stored != nil &&", replacement: "false && stored != nil &&",
 	},
 	{
@@ -174,7 +174,7 @@ var holderMutations = []mutation{
 	},
 	{
 		name: "encoder reads a wrong source again", file: "core/holder/derivation.go", tests: "OutlastsBadSources",
-		original: "job.sources[wrongIndex].distrust = maxPenalty", replacement: "",
+		original: "job.sources[wrongIndex].resultPenalty = maxPenalty", replacement: "",
 	},
 	{
 		name: "encoder changes a source within a stripe", file: "core/holder/derivation_sources.go", tests: "LongStripeStartsAgain",
@@ -197,7 +197,7 @@ var holderMutations = []mutation{
 		original: "d.isInterrupted = true", replacement: "",
 	},
 	{
-		name: "encoder waits for a slow source without a limit", file: "core/holder/derivation.go", tests: "SourceThatTrickles",
+		name: "encoder waits for a slow source without a limit", file: "core/holder/derivation.go", tests: "AbandonsASlowSource",
 		original: "RunAfter(fetchTimeout, request.cancel)", replacement: "RunAfter(fetchTimeout, func() {})",
 	},
 }

@@ -22,11 +22,11 @@ var multiraftMutations = []mutation{
 		original: "answer.Term >= check.fenceTerm", replacement: "true",
 	},
 	{
-		name: "one monitor vouches", file: "core/multiraft/restart/silent_voters.go", tests: "NeedTwoMonitors",
+		name: "one monitor confirms the log", file: "core/multiraft/restart/silent_voters.go", tests: "NeedTwoMonitors",
 		original: "answeringCount >= protocol.MonitorQuorum", replacement: "answeringCount >= 1",
 	},
 	{
-		name: "monitor without a record vouches", file: "core/multiraft/restart/check.go", tests: "NeedTwoMonitors",
+		name: "monitor without a record confirms the log", file: "core/multiraft/restart/check.go", tests: "NeedTwoMonitors",
 		original: "saved.Term != 0 && ", replacement: "",
 	},
 	{

@@ -58,7 +58,7 @@ var placementMutations = []mutation{
 		original: "r.claimSpace(offer)", replacement: "",
 	},
 	{
-		name: "parity without a receiver keeps a peer in danger", file: "core/holder/parity_space.go", tests: "NoPeerHasRoomForParity",
+		name: "parity without a receiver keeps a peer in danger", file: "core/holder/parity_space.go", tests: "NoPeerHasSpaceForParity",
 		original: "return s.isEvacuationAnnounced() ||", replacement: "return false ||",
 	},
 	{

@@ -58,7 +58,7 @@ var repairMutations = []mutation{
 		original: "mark.Duration+command.Elapsed >= rebuildDelay", replacement: "true",
 	},
 	{
-		name: "absence is counted anew in each term", file: "core/witness/parity_holders.go", tests: "AlthoughLeadersChange",
+		name: "absence is counted from zero in each term", file: "core/witness/parity_holders.go", tests: "AlthoughLeadersChange",
 		original: "isCounting && command.Elapsed >= step", replacement: "isCounting && false",
 	},
 	{

@@ -89,7 +89,7 @@ type objectState struct {
 	observedAt        protocol.Position
 	heldSince         time.Duration // The last change of holder.
 	newest            newestCopy
-	// provisional is the last copy of a version above newest that the group vouched for while it awaited a witness.
+	// provisional is the last copy of a version above newest that the group confirmed while it awaited a witness.
 	provisional protocol.CopyRef
 	// overwrittenAt is the last position at which a store replaced a record of an earlier generation.
 	overwrittenAt protocol.Position
@@ -232,7 +232,7 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 	isInherited := protocol.Position(record.Label.Version).GetGeneration() < state.position.GetGeneration()
 	if record.Label.Version <= object.newest.ref.Version || !isInherited || !mayMerge {
 		object.newest.observeRecord(record)
-		// The adoption is final now. If its copy was lost meanwhile, no later generation vouches for that version again.
+		// The adoption is final now. If its copy was lost meanwhile, no later generation confirms that version again.
 		if record.Label.Version == object.provisional.Version && o.lostCopies[getCopyKey(object.provisional)] && record.Label.Version > object.newest.ref.Version {
 			lost := newestCopy{ref: object.provisional}
 			if o.isProtected(object) {
@@ -256,7 +256,7 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 func (o *oracle) checkCommit(object *objectState, record *protocol.Record) {
 	c, previous, label, h := o.cluster, object.record.Label, record.Label, o.cluster.hostsByID[record.GetHolder()]
 	if record.Damage == protocol.CodeUnrecovered {
-		return // A recovering group does not vouch for the record.
+		return // A recovering group does not confirm the record.
 	}
 	key, state := getCopyKey(label.GetRef()), o.getGroupState(label.Object)
 	if stored := h.disk.copies[key]; stored.label != label && (!o.lostCopies[key] || o.durableCopies[key] != h) {

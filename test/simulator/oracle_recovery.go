@@ -7,7 +7,7 @@ import (
 	"custody/internal/protocol"
 )
 
-// newestCopy is the last copy that a group vouched for, of the highest version that it ever vouched for.
+// newestCopy is the last copy that a group confirmed, of the highest version that it ever confirmed.
 // Unlike a record, it survives the loss of the group, so it is what every later generation must preserve.
 type newestCopy struct {
 	ref       protocol.CopyRef
@@ -33,7 +33,7 @@ func (o *oracle) isProtected(object *objectState) bool {
 }
 
 // checkRecoveredGroup checks that a rebuilt group answers "not found" for a protected copy only after a delete,
-// never vouches for an older version, and has adopted every protected copy once the recovery has finished.
+// never confirms an older version, and has adopted every protected copy once the recovery has finished.
 func (o *oracle) checkRecoveredGroup(state *groupState) {
 	for _, kept := range state.ledger.GetRecovery().ListQuarantinedRecords() {
 		if o.observeVerification(&kept); !o.mayBeKept(kept.Label, state.position) {
@@ -63,7 +63,7 @@ func (o *oracle) checkRecoveredGroup(state *groupState) {
 		case !state.ledger.GetRecovery().IsRunning() && record.Label.GetRef() != object.newest.ref:
 			o.cluster.failRun("the recovery finished without copy %+v: the record has %+v, error %v", object.newest.ref, record.Label.GetRef(), err)
 		case err == nil && record.Label.Version < object.newest.ref.Version && !o.acceptsStale:
-			o.cluster.failRun("the group vouches for copy %+v, although %+v exists", record.Label.GetRef(), object.newest.ref)
+			o.cluster.failRun("the group confirms copy %+v, although %+v exists", record.Label.GetRef(), object.newest.ref)
 		case isAbsent && !o.isGivenUp(object):
 			o.cluster.failRun("copy %+v is not found, although no client is deleting it", object.newest.ref)
 		}

@@ -66,7 +66,7 @@ func TestDocumentsLeaveBeforeParity(t *testing.T) {
 	}
 }
 
-func TestPeerInDangerBecomesEmptyAlthoughNoPeerHasRoomForParity(t *testing.T) {
+func TestPeerInDangerBecomesEmptyAlthoughNoPeerHasSpaceForParity(t *testing.T) {
 	t.Parallel()
 	runScript(t, spaceShape, func(c *cluster) {
 		evacuating := c.loadPausedArchive()
@@ -77,7 +77,7 @@ func TestPeerInDangerBecomesEmptyAlthoughNoPeerHasRoomForParity(t *testing.T) {
 	})
 }
 
-func TestStoppingPeerKeepsParityThatNoPeerHasRoomFor(t *testing.T) {
+func TestStoppingPeerKeepsParityThatNoPeerHasSpaceFor(t *testing.T) {
 	t.Parallel()
 	runScript(t, spaceShape, func(c *cluster) {
 		stopping := c.loadPausedArchive()

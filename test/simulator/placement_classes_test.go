@@ -218,7 +218,7 @@ func TestDocumentsLeaveAClassWithoutReceivers(t *testing.T) {
 		}
 		c.RunFor(2 * c.epoch)
 		holder := c.getHolder(c.objects[0])
-		c.assertTrue(holder.disk.quota == 0, "the document is still on peer %s, whose class has no room", holder)
+		c.assertTrue(holder.disk.quota == 0, "the document is still on peer %s, whose class has no space", holder)
 	})
 }
 

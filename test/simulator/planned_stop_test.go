@@ -71,7 +71,7 @@ func TestThirdOfThePeersStopsWithoutLosingAMajority(t *testing.T) {
 	}
 }
 
-func TestGeneralShutdownPilesNoSeatsOnTheLastPeers(t *testing.T) {
+func TestGeneralShutdownConcentratesNoSeatsOnTheLastPeers(t *testing.T) {
 	t.Parallel()
 	const peerCount, groupCount, voterCount = 24, 96, 5
 	const maxSeatCount = 2 * groupCount * voterCount / peerCount

@@ -221,7 +221,7 @@ func TestRecoveryBesideARolledBackMajorityKeepsTheOnlyCopy(t *testing.T) {
 	})
 }
 
-func TestVolatileWatermarkOfAFormerMachineDoesNotVouchForItsCopy(t *testing.T) {
+func TestVolatileWatermarkOfAFormerMachineDoesNotValidateItsCopy(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, threeVoterShape, func(c *cluster) {
 		leader, followers := c.getRoles()

@@ -126,7 +126,7 @@ func TestReleasedParityBesideAnUnnoticedLossOfAHolderLosesNoDocument(t *testing.
 	})
 }
 
-func TestDeletesSucceedInAnArchiveWithoutRoomForParity(t *testing.T) {
+func TestDeletesSucceedInAnArchiveWithoutSpaceForParity(t *testing.T) {
 	t.Parallel()
 	size := repairShape
 	size.peerCount, size.objectCount = 12, 512

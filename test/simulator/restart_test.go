@@ -64,11 +64,11 @@ func TestAcknowledgementInFlightAcrossRollbackIsNotForgotten(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
 		leader, followers := c.getRoles()
-		rolledBack, laggards := followers[1], followers[2:]
+		rolledBack, laggingFollowers := followers[1], followers[2:]
 		image, position := rolledBack.disk.takeImage(), c.oracle.groups[0].position
 		// Only the leader and followers[0] get the entry, and the third acknowledgement is delayed.
 		removeCut := c.addCut(func(from, to protocol.PeerID) bool {
-			return from == leader.record.ID && slices.Contains(laggards, c.hostsByID[to])
+			return from == leader.record.ID && slices.Contains(laggingFollowers, c.hostsByID[to])
 		})
 		deliverAcknowledgement := c.holdMessages(func(from, _ *host, message protocol.Message) bool {
 			return from == rolledBack && hasRaftMessage(message)

@@ -388,7 +388,7 @@ func TestRecoveryOfRestoredWitnessesAdoptsTheStoresThatTheyLack(t *testing.T) {
 	}
 }
 
-// A caller that does not know the route believes any majority of reports without a conflict.
+// A caller that does not know the route accepts any majority of reports without a conflict.
 func TestRestoredFollowerReportsAKnownRouteAsAConflict(t *testing.T) {
 	t.Parallel()
 	size := restoreShape
@@ -410,7 +410,7 @@ func TestRestoredFollowerReportsAKnownRouteAsAConflict(t *testing.T) {
 }
 
 // Most peers are on the side of the restored witnesses, which therefore count as connected.
-func TestClientThatKnowsANewerRouteBelievesNoRestoredWitness(t *testing.T) {
+func TestClientThatKnowsANewerRouteTrustsNoRestoredWitness(t *testing.T) {
 	t.Parallel()
 	for name, entryCount := range map[string]int{"before the route's position": 0, "beyond it": 20} {
 		t.Run(name, func(t *testing.T) {

@@ -47,7 +47,7 @@ func TestRebuildLeavesASlowSourceButNeedsNoFastOne(t *testing.T) {
 }
 
 // The sources are fixed by then, so only the timeout of a request can end the wait.
-func TestEncoderGivesUpOnASourceThatTricklesAfterTheFirstRange(t *testing.T) {
+func TestEncoderAbandonsASlowSourceAfterTheFirstRange(t *testing.T) {
 	t.Parallel()
 	runEncodedScript(t, 2<<20, func(c *cluster) {
 		damaged := c.startRebuild()

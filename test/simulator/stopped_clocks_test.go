@@ -59,7 +59,7 @@ func TestLeaseOfStoppedClocksDoesNotEndAComparison(t *testing.T) {
 	})
 }
 
-func TestLeaseOfStoppedClocksDoesNotConvinceAnIsolatedClient(t *testing.T) {
+func TestIsolatedClientRejectsTheLeaseOfStoppedClocks(t *testing.T) {
 	t.Parallel()
 	runScript(t, leaseShape, func(c *cluster) {
 		runBesideResumedGroup(c, func(cache []protocol.PeerRecord, removeCut func()) *client {

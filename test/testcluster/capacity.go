@@ -32,7 +32,7 @@ var (
 	reservationQueue = semaphore.NewWeighted(1)
 )
 
-// ReservePeers waits until the machine has room for count more peer processes, and keeps it until the test ends.
+// ReservePeers waits until the machine has capacity for count more peer processes, and keeps it until the test ends.
 // Start calls it; a test that starts peers by other means calls it itself. A test must reserve only once.
 func ReservePeers(t testing.TB, count int) {
 	t.Helper()

@@ -1,7 +1,7 @@
 // Package testcluster runs archives of real peer processes for tests.
 //
 // A test package calls Main from TestMain. Each test calls t.Parallel and then
-// Start, which waits until the machine has room for the archive. Methods that
+// Start, which waits until the machine has capacity for the archive. Methods that
 // take no context fail the test on an error, and so must run on its goroutine.
 package testcluster
 

@@ -148,7 +148,7 @@ func (a *Archive) VerifyDigest(prefix string, digest Digest, certificate, signat
 	})
 	switch {
 	case err != nil:
-		return protocol.Caller{}, errors.New(err.Error()) // CodeDenied would blame the caller's credential.
+		return protocol.Caller{}, errors.New(err.Error()) // CodeDenied would attribute the failure to the caller's credential.
 	case signer.subject.Role == protocol.RolePeer:
 		return protocol.Caller{}, fmt.Errorf("the signer %s is a peer, expected a client", signer.subject.ID)
 	case !ed25519.Verify(signer.key, a.buildMessage(prefix, digest), signature):

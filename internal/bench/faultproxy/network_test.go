@@ -12,9 +12,9 @@ import (
 )
 
 var (
-	callerHost    = netip.MustParseAddr("127.1.0.1")
-	bystanderHost = netip.MustParseAddr("127.1.0.2")
-	targetHost    = netip.MustParseAddr("127.1.0.3")
+	callerHost     = netip.MustParseAddr("127.1.0.1")
+	unaffectedHost = netip.MustParseAddr("127.1.0.2")
+	targetHost     = netip.MustParseAddr("127.1.0.3")
 )
 
 type fixture struct {
@@ -125,8 +125,8 @@ func TestBlockStopsNewConnectionsOfMatchingHostsOnly(t *testing.T) {
 	f := newFixture(t)
 	f.Block(involvesCaller)
 	f.expectNoMessage(f.dialFrom(callerHost))
-	bystander, callee := f.connectFrom(bystanderHost)
-	f.sendText(bystander, "request")
+	unaffected, callee := f.connectFrom(unaffectedHost)
+	f.sendText(unaffected, "request")
 	f.expectText(callee, "request")
 }
 

@@ -44,7 +44,7 @@ const (
 	formCount
 )
 
-// The dictionary never shrinks, so its size is bounded. Failure domains, which may all differ, leave room for the software versions, which most peers share.
+// The dictionary never shrinks, so its size is bounded. Failure domains, which may all differ, leave headroom for the software versions, which most peers share.
 const (
 	maxDomainDictionarySize = 768
 	maxDictionarySize       = 896

@@ -14,7 +14,7 @@ const (
 	MaxScanLength = 1024
 	// maxIDCount also counts expired peers. It is 12 years of 12,000 peers that lose 5% an hour, without any revocation.
 	maxIDCount = 1 << 26
-	// maxFaultSize leaves room for the faults of later releases, which a peer passes on without knowing them.
+	// maxFaultSize leaves headroom for the faults of later releases, which a peer passes on without knowing them.
 	maxFaultSize = 32
 	// MaxAddressSize is the largest PeerRecord.Address, in bytes: a DNS name and a port.
 	MaxAddressSize = 261

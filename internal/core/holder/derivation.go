@@ -262,10 +262,10 @@ func (d *derivation) recordRange(job *stripeJob, result RangeResult) {
 	case result.IsStripeWrong:
 		d.reactor.Logger.Error("the parity of a stripe does not match its members", "group", d.group, "stripe", job.Stripe.ID)
 		d.report.WrongStripes = appendDistinct(d.report.WrongStripes, job.Stripe.ID)
-		job.distrustParity()
+		job.penalizeParityRows()
 	case wrongIndex >= 0:
 		d.report.FailedHolders = appendDistinct(d.report.FailedHolders, job.sources[wrongIndex].Holder)
-		job.sources[wrongIndex].distrust = maxPenalty
+		job.sources[wrongIndex].resultPenalty = maxPenalty
 	default: // The disk has failed.
 		d.jobs = nil
 	}

@@ -22,7 +22,7 @@ type penalty int
 const (
 	// penaltyTransient is for a holder that is busy, or a copy that has moved. With sourceRetryDelays, maxPenalty of them take half a minute.
 	penaltyTransient penalty = 1
-	// penaltySlow orders a slow holder behind one that was busy once or twice, and before a doubtful one. It excludes no shard.
+	// penaltySlow orders a slow holder behind one that was busy once or twice, and before a suspect one. It excludes no shard.
 	penaltySlow = penaltyUnreachable / 2
 	// penaltyUnreachable gives a holder a second attempt. Each can cost a stall timeout.
 	penaltyUnreachable = maxPenalty / 2
@@ -33,10 +33,10 @@ const (
 // sourceShard is a shard that a derivation may read.
 type sourceShard struct {
 	protocol.ShardLocation
-	isOutput bool    // The derivation replaces this copy.
-	penalty  penalty // For the failures since its bytes last arrived.
-	distrust penalty // For the wrong results that it has had a part in.
-	bytes    []byte  // Of the job's current range. Nil until they have arrived.
+	isOutput      bool    // The derivation replaces this copy.
+	penalty       penalty // For the failures since its bytes last arrived.
+	resultPenalty penalty // For the wrong results that it has had a part in.
+	bytes         []byte  // Of the job's current range. Nil until they have arrived.
 	// slowHolder is the holder whose request was cancelled as too slow, or zero. No second one is, so the rounds end.
 	slowHolder protocol.PeerID
 }
@@ -69,14 +69,14 @@ func (j *stripeJob) getSourceCount() int {
 
 func (j *stripeJob) getRangeLength() int64 { return min(j.Stripe.Length-j.offset, maxRangeLength) }
 
-// distrustParity takes the result that intact sources decode to a wrong digest: one of their parity rows belongs to other columns.
+// penalizeParityRows takes the result that intact sources decode to a wrong digest: one of their parity rows belongs to other columns.
 // Only a rebuild starts again, with other rows. Its document's digest checks every source, which a new parity row would not.
-func (j *stripeJob) distrustParity() {
+func (j *stripeJob) penalizeParityRows() {
 	j.offset, j.isEnded = 0, true
 	rebuildsDocument := slices.ContainsFunc(j.Outputs, func(output protocol.Label) bool { return !output.Object.IsParity() })
 	for _, shard := range j.sources {
 		if shard.Label.Object.IsParity() && rebuildsDocument {
-			shard.distrust += maxPenalty / 2
+			shard.resultPenalty += maxPenalty / 2
 			j.isEnded = false
 		}
 	}
@@ -114,11 +114,11 @@ func (j *stripeJob) updateSources() bool {
 	return len(j.sources) > 0
 }
 
-func (s *sourceShard) isExcluded() bool { return s.penalty+s.distrust >= maxPenalty }
+func (s *sourceShard) isExcluded() bool { return s.penalty+s.resultPenalty >= maxPenalty }
 
 // getCost counts the group's doubt about a shard like one failure to reach it.
 func (s *sourceShard) getCost() penalty {
-	switch cost := s.penalty + s.distrust; {
+	switch cost := s.penalty + s.resultPenalty; {
 	case s.IsUnavailable || s.isOutput:
 		return cost + penaltyUnreachable
 	case s.isSlow():

@@ -85,7 +85,7 @@ func TestOnlyARebuildContinuesAfterWrongParity(t *testing.T) {
 		job := createStripeJob(1, 100, func(job *protocol.DerivationJob) {
 			job.Outputs = []protocol.Label{job.Stripe.Shards[outputIndex].Label}
 		})
-		job.distrustParity()
+		job.penalizeParityRows()
 		if job.updateSources(); job.isEnded != (expected == "") || !job.isEnded && describeSources(job) != expected {
 			t.Errorf("output %d: isEnded is %t with sources %q, expected %q", outputIndex, job.isEnded, describeSources(job), expected)
 		}

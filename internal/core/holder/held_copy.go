@@ -109,7 +109,7 @@ func getOrigins(copies []*heldCopy) (origins []protocol.TransferOrigin) {
 	return origins
 }
 
-// newCommit vouches for the digests of copies, which must have been read back from the device.
+// newCommit confirms the digests of copies, which must have been read back from the device.
 func newCommit(transfer protocol.TransferID, copies []*heldCopy) *protocol.Commit {
 	commit := &protocol.Commit{Transfer: transfer, Objects: make([]protocol.VerifiedObject, len(copies))}
 	for index, held := range copies {

@@ -8,7 +8,7 @@ import (
 
 // Parity can be computed again and a document cannot, so parity yields its space. No admission of a document counts parity,
 // except for the bytes that are really free. Parity leaves some of those alone, and a peer that runs short of them hands parity off.
-// If no other peer has room either, the peer has its group release that parity. journal/placement-classes.md explains the shares.
+// If no other peer has space either, the peer has its group release that parity. journal/placement-classes.md explains the shares.
 const (
 	// Parity enters a peer only up to maxParityShare of its storage, and a derivation that can wait only up to that share of its uplink's capacity.
 	maxParityShare = 0.85
@@ -16,7 +16,7 @@ const (
 	maxCountedDerivationShare = 0.25
 	// Above maxKeptShare of its storage a peer displaces parity. The gap to maxParityShare keeps that parity from returning.
 	maxKeptShare = 0.9
-	// A search that finds no room may have missed a peer, so only a batch that has already failed minReleaseFailureCount times is released.
+	// A search that finds no space may have missed a peer, so only a batch that has already failed minReleaseFailureCount times is released.
 	minReleaseFailureCount = 2
 )
 
@@ -26,18 +26,18 @@ type spaceClaim struct {
 	expiresAt reactor.Instant
 }
 
-// getParityRoom returns the further bytes that leave documents their room, if the peer may fill share of its storage. It can be negative.
-func (r *Receiver) getParityRoom(share float64) int64 {
-	documentRoom := int64((1 - share) * float64(r.getStorage()))
+// getSpaceForParity returns the further bytes that leave documents their share, if the peer may fill share of its storage. It can be negative.
+func (r *Receiver) getSpaceForParity(share float64) int64 {
+	documentSpace := int64((1 - share) * float64(r.getStorage()))
 	if r.reactor.GetNow() < r.claim.expiresAt {
-		documentRoom = max(documentRoom, r.claim.size)
+		documentSpace = max(documentSpace, r.claim.size)
 	}
-	return r.getUnreservedBytes() - documentRoom
+	return r.getUnreservedBytes() - documentSpace
 }
 
-func (r *Receiver) needsSpace() bool { return r.getParityRoom(maxKeptShare) < 0 }
+func (r *Receiver) needsSpace() bool { return r.getSpaceForParity(maxKeptShare) < 0 }
 
-// claimSpace makes room for the next offer of refused documents, if parity is what keeps them out.
+// claimSpace frees space for the next offer of refused documents, if parity is what keeps them out.
 func (r *Receiver) claimSpace(refused *protocol.Offer) {
 	now, missingBytes := r.reactor.GetNow(), refused.ByteCount-r.getUnreservedBytes()
 	isLargest := now >= r.claim.expiresAt || refused.ByteCount >= r.claim.size
@@ -52,7 +52,7 @@ func (r *Receiver) displaceParity() {
 	if r.inventory.parityCount == 0 || !r.needsSpace() {
 		return
 	}
-	missingBytes := -r.getParityRoom(maxKeptShare)
+	missingBytes := -r.getSpaceForParity(maxKeptShare)
 	_, batches := splitByKind(r.inventory.batches)
 	for _, b := range batches {
 		if missingBytes <= 0 {
@@ -70,7 +70,7 @@ func (r *Receiver) displaceParity() {
 	}
 }
 
-// isTooLoadedForDerivation reports whether a derivation that can wait would leave the uplink too little room for rotation.
+// isTooLoadedForDerivation reports whether a derivation that can wait would leave the uplink too little capacity for rotation.
 func (r *Receiver) isTooLoadedForDerivation(offer *protocol.Offer) bool {
 	uploadBudget := placement.Scale{Epoch: r.policy.getEpoch()}.GetUploadBudget()
 	capacity := float64(r.link.GetUplink()) * uploadBudget.Seconds()
@@ -79,7 +79,7 @@ func (r *Receiver) isTooLoadedForDerivation(offer *protocol.Offer) bool {
 	return offer.Purpose == protocol.PurposeDerivation && !offer.IsUrgent && capacity > 0 && float64(load) > maxParityShare*capacity
 }
 
-// mustLeave reports whether a batch of parity may not stay even if no peer has room for it. After a plain stop the peer returns with it.
+// mustLeave reports whether a batch of parity may not stay even if no peer has space for it. After a plain stop the peer returns with it.
 func (s *Sender) mustLeave(b *batch) bool {
 	return s.isEvacuationAnnounced() || s.isWitness(b.group.id) || b.hold.isDisplaced && s.needsSpace()
 }

@@ -6,7 +6,7 @@ import (
 	"custody/internal/protocol"
 )
 
-func TestReadBudgetLeavesRoomBesideAPopularDocument(t *testing.T) {
+func TestReadBudgetLeavesCapacityBesideAPopularDocument(t *testing.T) {
 	const readRate = 20 * minReadRate
 	var budget readLimiter
 	var removals []func()

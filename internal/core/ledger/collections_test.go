@@ -106,11 +106,11 @@ func TestAnIDBelongsToOneNameForGood(t *testing.T) {
 	f := newFixture(t)
 	f.changeCollection(func(state *protocol.Collection) { state.IsWithdrawn = true })
 	known := f.GetCollections().GetStates()[0]
-	for _, rival := range []protocol.Collection{{ID: known.ID, Name: sealName("photos")}, {ID: known.ID + 1, Name: known.Name}} {
-		for rival.Revision = 1; rival.Revision <= 2; rival.Revision++ {
-			for _, command := range []protocol.Command{&protocol.ChangeCollection{State: rival}, &protocol.SetCollections{States: []protocol.Collection{rival}}} {
+	for _, conflicting := range []protocol.Collection{{ID: known.ID, Name: sealName("photos")}, {ID: known.ID + 1, Name: known.Name}} {
+		for conflicting.Revision = 1; conflicting.Revision <= 2; conflicting.Revision++ {
+			for _, command := range []protocol.Command{&protocol.ChangeCollection{State: conflicting}, &protocol.SetCollections{States: []protocol.Collection{conflicting}}} {
 				if reply := f.applyCommand(writer, command).(*protocol.CollectionStates); !reply.States[0].HasState(known) || len(f.GetCollections().GetStates()) != 1 {
-					t.Errorf("%T of %+v yields %+v", command, rival, f.GetCollections().GetStates())
+					t.Errorf("%T of %+v yields %+v", command, conflicting, f.GetCollections().GetStates())
 				}
 			}
 		}

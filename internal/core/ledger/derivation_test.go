@@ -464,7 +464,7 @@ func TestInvalidParityCommandsAreRefused(t *testing.T) {
 		&protocol.PrepareStore{Items: []protocol.StoreItem{{Object: getRowID(1, 0), Name: sealName("a")}}},
 		&protocol.PrepareDerivation{Encoder: encoder, GroupCount: 1},
 	}
-	for _, spoilPlan := range []func(*protocol.StripePlan){
+	for _, invalidatePlan := range []func(*protocol.StripePlan){
 		func(plan *protocol.StripePlan) { plan.ID = protocol.MaxStripeID + 1 },
 		func(plan *protocol.StripePlan) {
 			plan.Columns, plan.ParitySlots = plan.Columns[:3], plan.ParitySlots&^(1<<11)
@@ -478,7 +478,7 @@ func TestInvalidParityCommandsAreRefused(t *testing.T) {
 		func(plan *protocol.StripePlan) { plan.Columns[0].Object = getRowID(2, 0) },
 	} {
 		plan := f.planStripe(1, 2)
-		spoilPlan(&plan)
+		invalidatePlan(&plan)
 		commands = append(commands, &protocol.PrepareDerivation{Encoder: encoder, GroupCount: 1, Stripes: []protocol.StripePlan{plan}})
 	}
 	for index, command := range commands {

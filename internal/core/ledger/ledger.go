@@ -106,7 +106,7 @@ func (l *Ledger) GetLastErasure() protocol.Position { return l.stripes.GetLastEr
 
 // The following methods return parts of the ledger for queries. Only Apply may change their replicated state.
 
-// GetRecords returns the custody records. Unlike GetRecord, its lookups ignore whether a recovery can vouch for a record.
+// GetRecords returns the custody records. Unlike GetRecord, its lookups ignore whether a recovery can confirm a record.
 func (l *Ledger) GetRecords() *records.Table { return l.records }
 
 // GetTransfers returns the pending transfers.

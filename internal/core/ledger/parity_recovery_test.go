@@ -169,7 +169,7 @@ func TestRowsOfAPendingOrUnconfirmedStripeAreAdopted(t *testing.T) {
 
 func TestMergeRefusesParityOutsideItsStripe(t *testing.T) {
 	f, witness := newStripedFixture(t), protocol.Member{Peer: peerC, Replica: 3}
-	for _, spoilObject := range []func(*protocol.SurvivorObject){
+	for _, invalidateObject := range []func(*protocol.SurvivorObject){
 		func(object *protocol.SurvivorObject) { object.Record.Label.Object = getRowID(1, 0) },
 		func(object *protocol.SurvivorObject) { object.Stripes[0].Rows[0].Label.Object = getRowID(2, 0) },
 		func(object *protocol.SurvivorObject) { object.Stripes[0].Rows[0].Label.Object = getObjectID("a") },
@@ -178,7 +178,7 @@ func TestMergeRefusesParityOutsideItsStripe(t *testing.T) {
 	} {
 		page, isLocal := f.CreateMergePages(witness, UnconfirmedLog{})[0], func(protocol.ObjectID) bool { return true }
 		expectEqual(t, "refusal of an intact page", Validate(protocol.Caller{ID: peerC}, page, isLocal), nil)
-		spoilObject(&page.Objects[len(page.Objects)-1])
+		invalidateObject(&page.Objects[len(page.Objects)-1])
 		if Validate(protocol.Caller{ID: peerC}, page, isLocal) == nil {
 			t.Errorf("the page was accepted: %+v", page.Objects[len(page.Objects)-1])
 		}

@@ -169,7 +169,7 @@ func (m *stripeModel) checkKeys() {
 	}
 }
 
-// checkCounts compares the incremental state with that of a restored ledger, which has computed it anew, and with a count of the records.
+// checkCounts compares the incremental state with that of a restored ledger, which has recomputed it, and with a count of the records.
 func (m *stripeModel) checkCounts() {
 	restored := m.cloneFixture()
 	for s := range m.stripes.IterateStripes(0) {

@@ -68,7 +68,7 @@ type Status struct {
 	LeaderCount   int
 	ElectionCount uint64 // Elections won.
 	RetiredCount  uint64 // Replicas disqualified on evidence of a rollback.
-	// WaitingCount replicas cannot vouch for their disk after a restart, and wait for the voters AwaitedPeers.
+	// WaitingCount replicas cannot verify their disk after a restart, and wait for the voters AwaitedPeers.
 	WaitingCount int
 	AwaitedPeers []protocol.PeerID
 	// UntrustedCount also includes the replicas whose restart check is still running.

@@ -86,7 +86,7 @@ func (r *Replica) GetID() protocol.ReplicaID { return r.id }
 // GetStateMachine returns the applied state. The caller must not modify it.
 func (r *Replica) GetStateMachine() statemachine.StateMachine { return r.machine }
 
-// GetLeaderPeer returns the peer that the replica believes to lead, or zero.
+// GetLeaderPeer returns the peer that the replica has recorded as leader, or zero.
 func (r *Replica) GetLeaderPeer() protocol.PeerID { return r.findPeer(r.leader) }
 
 func (r *Replica) startRaft() {
@@ -139,7 +139,7 @@ func (r *Replica) tickReplica() {
 	// An outdated leader sends no heartbeat and changes no configuration. It polls instead, as its followers soon do.
 	if r.IsActive() && !r.isOutdatedLeader() {
 		if r.leadership != nil {
-			r.leadership.excuseSlowFollowers()
+			r.leadership.markSlowFollowersActive()
 			r.node.Tick()
 			r.host.markDirty(r)
 		} else if !r.election.isAwaitingSlowLeader() {

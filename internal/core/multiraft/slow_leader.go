@@ -64,9 +64,9 @@ func (e *electionTimer) isAwaitingSlowLeader() bool {
 	return r.leader != 0 && r.leadership == nil && e.leaderGap.stalls.duration <= maxStallDuration && e.reactor.GetNow()-r.lastLeaderTime < delay
 }
 
-// excuseSlowFollowers keeps an overloaded leader from stepping down because it reads its followers' responses late.
+// markSlowFollowersActive keeps an overloaded leader from stepping down because it reads its followers' responses late.
 // For as long as its own slowdown extends the election timeout, Raft gets a response that confirms no read and no entry.
-func (l *Leader) excuseSlowFollowers() {
+func (l *Leader) markSlowFollowersActive() {
 	delay := min(2*(l.reactor.ScaleTimeout(timing.ElectionTimeout)-timing.ElectionTimeout), maxElectionDelay)
 	for _, member := range l.GetGroupConfig().Members {
 		if idleDuration := l.GetIdleDuration(member); idleDuration > 3*timing.TickInterval && idleDuration < delay {

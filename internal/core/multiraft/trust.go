@@ -97,7 +97,7 @@ func (r *Replica) resumeRaft(decision restart.Decision) {
 	r.beginRollbackEvidencePeriod(decision.MayFollowGroupRestore)
 	r.suppressVote(decision.SuppressedTerm)
 	r.startRaft()
-	// If the data directory was moved, the former machine has a volatile watermark that would vouch for the copy which stayed there.
+	// If the data directory was moved, the former machine has a volatile watermark that would validate the copy which stayed there.
 	// A replica therefore makes one write after a reboot, whose watermark the other members store.
 	if !r.check.IsTrusted() && r.sequence > 0 {
 		r.submitWrite(r.newWrite(nil), nil)

@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxBatchCount is below the protocol's limit because a client does not know a peer's fair load.
-	// Where larger batches do not upset the balance, the leader sends several to one receiver.
+	// Where larger batches do not unbalance the load, the leader sends several to one receiver.
 	maxBatchCount = 256
 	// maxBatchCommandSize limits the encoded items of a batch. A follower hears no heartbeat while their entry crosses the leader's uplink.
 	maxBatchCommandSize = 96 << 10

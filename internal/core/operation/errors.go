@@ -49,7 +49,7 @@ func newWriteError(code protocol.Code, precondition protocol.Precondition) error
 		return protocol.NewError(protocol.CodeDenied, "the collection is under a hold, which forbids every delete and overwrite until the administrator runs 'custody collection set NAME hold=off'")
 	case code == protocol.CodeNameCollision:
 		return protocol.NewError(protocol.CodeDenied, "another document of the collection has the object ID of this name: choose another name")
-	case code == protocol.CodeCorrupt: // That code would blame the stored document.
+	case code == protocol.CodeCorrupt: // That code would attribute the failure to the stored document.
 		return protocol.NewError(protocol.CodeUnreachable, "the receiver did not get the whole document intact")
 	case code == protocol.CodeOverloaded:
 		return protocol.NewError(code, "other documents need this one as a shard, so the overwrite waits for the repair of their parity: if that lasts, see 'custody status'")

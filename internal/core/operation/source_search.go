@@ -61,7 +61,7 @@ func (d *decoder) newSearch(stripe *protocol.StripeLayout) *sourceSearch {
 	return s
 }
 
-// rankShard returns the costs of a shard, the weightiest first.
+// rankShard returns the costs of a shard, the most significant first.
 func (s *sourceSearch) rankShard(shard protocol.ShardLocation) []int {
 	getCost := func(isCostly bool) int {
 		if isCostly {
@@ -70,14 +70,14 @@ func (s *sourceSearch) rankShard(shard protocol.ShardLocation) []int {
 		return 0
 	}
 	return []int{
-		getCost(s.isDoubtful(shard)),
+		getCost(s.isLikelyUnavailable(shard)),
 		s.decoder.failures.shardCounts[shard.Label.Object],
 		getCost(s.decoder.prefersParity && !shard.Label.Object.IsParity()),
 		getCost(s.client.table.Peers.IsOutboundOnly(shard.Holder)),
 	}
 }
 
-func (s *sourceSearch) isDoubtful(shard protocol.ShardLocation) bool {
+func (s *sourceSearch) isLikelyUnavailable(shard protocol.ShardLocation) bool {
 	return shard.IsUnavailable || s.client.isAbsentOrSuspect(shard.Holder)
 }
 
@@ -117,14 +117,14 @@ func (s *sourceSearch) continueSearch() {
 	}
 }
 
-// askShards asks for further shards until pendingCount requests are running. Most doubtful
-// shards only cost a ping that gets no answer, so once one is needed, all are asked for at once.
+// askShards asks for further shards until pendingCount requests are running. Most shards for which
+// isLikelyUnavailable holds only cost a ping that gets no answer, so once one is needed, all are asked for at once.
 func (s *sourceSearch) askShards(pendingCount int) {
-	isDoubtful := false
-	for len(s.untried) > 0 && (len(s.pending) < pendingCount || isDoubtful) {
+	isLikelyUnavailable := false
+	for len(s.untried) > 0 && (len(s.pending) < pendingCount || isLikelyUnavailable) {
 		request := &shardRequest{shard: s.untried[0]}
-		s.untried, s.pending, isDoubtful = s.untried[1:], append(s.pending, request), s.isDoubtful(request.shard)
-		if isDoubtful {
+		s.untried, s.pending, isLikelyUnavailable = s.untried[1:], append(s.pending, request), s.isLikelyUnavailable(request.shard)
+		if isLikelyUnavailable {
 			s.checkPresence(request)
 		} else {
 			s.requestColumn(request)

@@ -55,7 +55,7 @@ type store struct {
 	hasMetHungReceiver bool
 	hasCompletedStream bool          // The first one extends the deadline, so that a superseded write of any size is repeated once.
 	declinedDuration   time.Duration // Of the run's declined streams. It extends the deadline, but permits no further decline.
-	// laterWrites wait for further requests, because a receiver had no room for them together with the current one.
+	// laterWrites wait for further requests, because a receiver had no space for them together with the current one.
 	laterWrites   []*Write
 	maxWriteCount int                // Of one request.
 	since         *protocol.Position // If not nil, it replaces the group's latest known position in each token.
@@ -297,7 +297,7 @@ func (s *store) handleStreamFailure(receiver protocol.PeerID, cause error, progr
 	s.streamErr = ClassifyError(protocol.CodeNoReceiver, cause, "no receiver accepted the store")
 	if protocol.GetCode(cause) != protocol.CodeIneligible {
 		s.acceptedErr = cause
-	} else if s.acceptedErr != nil { // The refusal of a full peer must not hide the failure of one that had room.
+	} else if s.acceptedErr != nil { // The refusal of a full peer must not hide the failure of one that had space.
 		s.streamErr = ClassifyError(protocol.CodeNoReceiver, cause, "a receiver failed (%v), and no other accepted the store", s.acceptedErr)
 	}
 	isCutShort := s.hasStartedLate && s.retrier.isExpired() && protocol.GetCode(cause) == protocol.CodeUnreachable

@@ -51,12 +51,12 @@ func TestRankCandidates(t *testing.T) {
 			candidates: []Candidate{{ID: 3}, newDeclined(2, 6e6), newDeclined(1, 5e6)},
 			progress:   Progress{OfferCount: limitedOfferCount}, expected: []protocol.PeerID{1, 2, 3},
 		},
-		"a hurried search takes the better of two": {
+		"a long-running search takes the better of two": {
 			candidates: []Candidate{{ID: 3}, newDeclined(2, 6e6), newDeclined(1, 5e6)},
-			progress:   Progress{OfferCount: 2, IsHurried: true}, expected: []protocol.PeerID{1, 2, 3},
+			progress:   Progress{OfferCount: 2, IsLongRunning: true}, expected: []protocol.PeerID{1, 2, 3},
 		},
-		"a hurried search still compares": {
-			candidates: []Candidate{newDeclined(2, 5e6), {ID: 1}}, progress: Progress{OfferCount: 1, IsHurried: true}, expected: []protocol.PeerID{1, 2},
+		"a long-running search still compares": {
+			candidates: []Candidate{newDeclined(2, 5e6), {ID: 1}}, progress: Progress{OfferCount: 1, IsLongRunning: true}, expected: []protocol.PeerID{1, 2},
 		},
 		"overfilling a peer is worth more offers": {
 			candidates: []Candidate{newDeclined(2, 8.3e6), {ID: 1}}, progress: Progress{OfferCount: CandidateCount - 1}, expected: []protocol.PeerID{1, 2},

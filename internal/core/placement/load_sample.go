@@ -24,7 +24,7 @@ const (
 type LoadSample struct {
 	reports     [loadSampleCount]protocol.LoadReport
 	reportCount int
-	// peers has only the latest answer of each peer, newest first. In a full archive, reports repeats the few that have room.
+	// peers has only the latest answer of each peer, newest first. In a full archive, reports repeats the few that have space.
 	peers         []sampledPeer
 	refreshBudget tokenbucket.Bucket
 }

@@ -21,10 +21,10 @@ const (
 
 // Progress is what the choice of the next offer needs to know about its search.
 type Progress struct {
-	Scale      Scale
-	OfferCount int
-	IsHurried  bool // The search has run for limitedDuration, or for half of its time limit.
-	MayExtend  bool // It has time and offers left for candidates beyond its first ones.
+	Scale         Scale
+	OfferCount    int
+	IsLongRunning bool // The search has run for limitedDuration, or for half of its time limit.
+	MayExtend     bool // It has time and offers left for candidates beyond its first ones.
 	// IsCongested is set if replies are slow, and the search is not urgent.
 	IsCongested bool
 }
@@ -45,7 +45,7 @@ func (p Progress) needsFasterPeer(declined []Candidate) bool {
 // hasAskedEnough reports whether a further search for a peer below the ShareLimit costs more than it gains.
 func (p Progress) hasAskedEnough(declined []Candidate) bool {
 	switch {
-	case p.IsHurried && len(declined) > 1 && p.Scale.getLateness(*declined[0].load) < toleratedLateness.Seconds()/2:
+	case p.IsLongRunning && len(declined) > 1 && p.Scale.getLateness(*declined[0].load) < toleratedLateness.Seconds()/2:
 		return true
 	case len(declined) > 0 && p.Scale.getOverloadPenalty(*declined[0].load) > 0:
 		return p.OfferCount >= CandidateCount // Overfilling a peer is worth more offers to avoid.

@@ -91,7 +91,7 @@ func (s *runningSearch) widenSearch() {
 func (s *runningSearch) getProgress() Progress {
 	elapsed := s.Reactor.GetNow() - s.startedAt
 	return Progress{
-		Scale: s.Scale, OfferCount: len(s.asked), IsHurried: elapsed > cmp.Or(s.TimeLimit/2, limitedDuration),
+		Scale: s.Scale, OfferCount: len(s.asked), IsLongRunning: elapsed > cmp.Or(s.TimeLimit/2, limitedDuration),
 		MayExtend:   elapsed < cmp.Or(s.TimeLimit/2, 2*searchTimeout) && len(s.asked) < maxExtendedOfferCount,
 		IsCongested: s.Reactor.IsCongested() && !s.isUrgent(),
 	}

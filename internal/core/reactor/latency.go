@@ -129,7 +129,7 @@ func (r *Reactor) ScalePeerTimeout(peer protocol.PeerID, base time.Duration) tim
 }
 
 // ScaleInterval multiplies the pause between two steps of background work by the typical slowdown, up to maxIntervalSlowdown.
-// An overloaded archive thus spends less on gossip and on its own upkeep, and more on reads and handoffs.
+// An overloaded archive thus spends less on gossip and on background maintenance, and more on reads and handoffs.
 func (r *Reactor) ScaleInterval(base time.Duration) time.Duration {
 	return time.Duration(float64(base) * min(computeSlowdown(r.typicalLatency), maxIntervalSlowdown))
 }

@@ -48,7 +48,7 @@ func (p *groupPoll) listVoters(isSelected func(protocol.Member) bool) (peers []p
 
 func (p *groupPoll) isMajority(voterCount int) bool { return voterCount > p.route.CountVoters()/2 }
 
-// isAlive reports whether member has answered with a replica that may vote, and that vouches for its disk.
+// isAlive reports whether member has answered with a replica that may vote, and that has verified its disk.
 func (p *groupPoll) isAlive(member protocol.Member) bool {
 	return slices.ContainsFunc(p.sources, func(found sourceReplica) bool {
 		return found.Replica == member.Replica && !found.IsRetired && !found.IsUntrusted

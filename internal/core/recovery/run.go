@@ -56,7 +56,7 @@ type Report struct {
 	IsFinished bool                `json:"is_finished"` // Every peer was asked, so the group answers "not found" again.
 	// Survivors have a replica of the lost group, the freshest first.
 	Survivors []protocol.PeerID `json:"survivors"`
-	// LostWitnesses are the voters of the lost group that are retired, have no replica, or cannot vouch for theirs.
+	// LostWitnesses are the voters of the lost group that are retired, have no replica, or cannot verify theirs.
 	LostWitnesses []protocol.PeerID `json:"lost_witnesses"`
 	// WaitingWitnesses could not rule out an old disk after a reboot. They would complete a majority.
 	WaitingWitnesses []protocol.PeerID `json:"waiting_witnesses,omitempty"`

@@ -50,7 +50,7 @@ func (r *Run) checkWaitingVoters(g *groupRun) error {
 	return nil
 }
 
-// isUntrusted reports whether member has answered with a log that it cannot vouch for.
+// isUntrusted reports whether member has answered with a log that it cannot verify.
 func (p *groupPoll) isUntrusted(member protocol.Member) bool {
 	return slices.ContainsFunc(p.sources, func(found sourceReplica) bool {
 		return found.Replica == member.Replica && found.IsUntrusted && !found.IsRetired

@@ -26,7 +26,7 @@ func getSizeBucket(size int64) uint64 {
 
 // packDocuments groups documents into stripes with at most one of each class, the largest first. It reorders documents.
 //
-// A stripe is as long as its largest member, so each document joins the longest stripe that has room for it. Among equal sizes
+// A stripe is as long as its largest member, so each document joins the longest stripe that has space for it. Among equal sizes
 // the classes take turns, and each yields one batch after another, so that consecutive stripes are read from the same few holders.
 func packDocuments(documents []Document, kind JobKind) (jobs []Job) {
 	slices.SortFunc(documents, func(left, right Document) int {

@@ -3,7 +3,7 @@
 //
 //	plan.go     PlanWork, and the order of the work
 //	stripe.go   what one stripe needs
-//	packing.go  which documents share a stripe, and when that is decided anew
+//	packing.go  which documents share a stripe, and when that is decided again
 //	job.go      the jobs of one derivation, and their form in the log
 //	budget.go   the pace of repair
 package repairplan

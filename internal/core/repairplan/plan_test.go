@@ -229,15 +229,15 @@ func TestTakeDerivation(t *testing.T) {
 	jobs := PlanWork(Group{MayCreateStripes: true, Documents: listDocuments(16, testSize, NewDocument{}), Stripes: []Stripe{
 		parseStripe(1, "dddDDDDDPPPPPPPP"), parseStripe(2, "XddDDDDDPPPPPPPP"), parseStripe(3, "dddDDDDDPPPPPPPP"),
 	}}).Jobs
-	const firstFill, ample = "fill 1 rows [0 1 2] members []", protocol.MaxBatchSize
+	const firstFill, largeBudget = "fill 1 rows [0 1 2] members []", protocol.MaxBatchSize
 	for _, test := range []struct {
 		budgetedLimit, unbudgetedLimit int64
 		expected                       string
 	}{
-		{ample, ample, firstFill + "; fill 3 rows [0 1 2] members []"},
-		{16*testSize - 1, ample, firstFill},
+		{largeBudget, largeBudget, firstFill + "; fill 3 rows [0 1 2] members []"},
+		{16*testSize - 1, largeBudget, firstFill},
 		{1, 1, firstFill},
-		{0, ample, "protect 8 members unbudgeted; protect 8 members unbudgeted"},
+		{0, largeBudget, "protect 8 members unbudgeted; protect 8 members unbudgeted"},
 		{0, 16*testSize - 1, "protect 8 members unbudgeted"},
 		{0, 0, ""},
 	} {
@@ -314,7 +314,7 @@ func (g *modelGroup) applyJobs(jobs []Job) {
 	}), created...)
 }
 
-// compactStripes plans anew after each part of the work, as a leader does whose budget delays the rest.
+// compactStripes plans again after each part of the work, as a leader does whose budget delays the rest.
 func (g *modelGroup) compactStripes(t *testing.T) {
 	for index := range g.stripes {
 		g.stripes[index].IsCompacted = false

@@ -40,7 +40,7 @@ type Member struct {
 	State ShardState
 	// HasSuccessor means that the member is also in a newer stripe.
 	HasSuccessor bool
-	// IsPinned keeps the copy from being rebuilt: a handoff of it is pending, or a recovery cannot vouch for its version.
+	// IsPinned keeps the copy from being rebuilt: a handoff of it is pending, or a recovery cannot confirm its version.
 	IsPinned bool
 	// IsDeferred keeps the member out of new stripes for now: one is being prepared for it, or has just failed.
 	IsDeferred bool

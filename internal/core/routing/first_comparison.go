@@ -42,7 +42,7 @@ func (h *heldResponse) runJudge() {
 }
 
 // awaitFirstComparison runs judge once isHint holds, or the comparison with which a client starts is not running. The confirmations
-// of that one usually vouch for a response that arrives meanwhile, which would otherwise need a second comparison.
+// of that one usually confirm a response that arrives meanwhile, which would otherwise need a second comparison.
 func (v *viewer) awaitFirstComparison(isHint func() bool, judge func()) {
 	if v.hasView || !v.isComparing || isHint() {
 		judge()

@@ -151,7 +151,7 @@ func (v *viewer) getMinInterval() time.Duration {
 	return minComparisonInterval
 }
 
-// getRequiredStart returns the earliest start of a comparison that can vouch for the answer to a request.
+// getRequiredStart returns the earliest start of a comparison that can confirm the answer to a request.
 // Isolated witnesses may have been replaced a moment ago, so their answer needs one that started after the request, and covers their group.
 // A client without a recent confirmation takes every witness for isolated, because a lease can outlast a pause that stopped its clocks.
 func (v *viewer) getRequiredStart(group protocol.GroupID, isIsolated bool, requestedAt reactor.Instant) reactor.Instant {
@@ -353,7 +353,7 @@ func (v *viewer) mergeView(view peerView) {
 	if v.isRetired(view.contact.ID) {
 		return
 	}
-	// What a connected peer says displaces what the client had. What another says only fills the remaining room.
+	// What a connected peer says displaces what the client had. What another says only fills the remaining slots.
 	if view.IsConnected {
 		v.responsive = slices.Insert(v.responsive, 0, view.contact)
 		v.keepContacts(slices.Concat(view.Contacts, v.LearnedContacts))

@@ -185,7 +185,7 @@ func TestSweepAddsRoutesToAComparisonOnlyAfterAnIsolatedAnswer(t *testing.T) {
 	f.now += time.Second
 	f.viewer.awaitFreshView(f.viewer.getRequiredStart(0, true, 0), func(error) { isAccepted = true })
 	if f.viewer.finishComparison(nil); isAccepted {
-		t.Fatal("a comparison without routes has vouched for an isolated answer")
+		t.Fatal("a comparison without routes has confirmed an isolated answer")
 	}
 	f.viewer.compareViews()
 	if f.viewer.finishComparison(nil); !isAccepted || f.routeRequestCount != 1 {

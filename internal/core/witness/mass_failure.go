@@ -23,9 +23,9 @@ const (
 	// The first slot follows a delay of groupDelay for each group of the archive, which is a minute at the default number.
 	// A 60/40 split leaves half of the groups of seven without a spare voter, and most splits have healed by then.
 	groupDelay = 60 * time.Millisecond
-	// A storm takes a witness from most groups. Those that keep ampleVoterCount voters release it at once, and recruit
+	// A storm takes a witness from most groups. Those that keep sufficientVoterCount voters release it at once, and recruit
 	// its successor groupDelay apart, so that their snapshots do not all compete with the first documents.
-	ampleVoterCount = 5
+	sufficientVoterCount = 5
 )
 
 type massFailureState struct {
@@ -72,6 +72,6 @@ func (r *repairer) trackShortage(worst voterFacts, isShort bool) {
 
 func (r *repairer) awaitsStormSlot(voters voterSet) bool {
 	staying := voters.filterVoters(func(voter voterFacts) bool { return voter.isResponsive && voter.reason == removalReasonNone })
-	return r.massFailure.hasShortage && len(staying) >= ampleVoterCount &&
+	return r.massFailure.hasShortage && len(staying) >= sufficientVoterCount &&
 		r.reactor.GetNow()-r.massFailure.shortSince < time.Duration(r.group%massRepairSlotCount)*groupDelay
 }

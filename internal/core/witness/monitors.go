@@ -204,7 +204,7 @@ func (m *monitorUpdater) proposeMonitors(peers []protocol.PeerID) {
 	})
 }
 
-// isSaveDue also tells the former monitors of each change. They would otherwise vouch for a backup that still names them.
+// isSaveDue also tells the former monitors of each change. They would otherwise validate a backup that still names them.
 func (m *monitorUpdater) isSaveDue(state *monitorState, isMonitor bool) bool {
 	applied, isTimeDue := m.leader.GetLedger(), m.reactor.GetNow() >= state.nextCallTime
 	switch {

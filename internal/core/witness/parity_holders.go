@@ -277,7 +277,7 @@ func (a *absenceDetector) pingHolder(holder protocol.PeerID, state *holderState,
 	})
 }
 
-// askFollower gets a second opinion, so that a leader which is overloaded, or cut off from holders that its followers reach, marks nobody.
+// askFollower lets a follower repeat the check, so that a leader which is overloaded, or cut off from holders that its followers reach, marks nobody.
 func (a *absenceDetector) askFollower(holder protocol.PeerID, finish func(isAlive, isUnreachable bool)) {
 	followers := a.listResponsiveFollowers()
 	if len(followers) == 0 {

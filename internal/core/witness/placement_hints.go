@@ -44,12 +44,12 @@ func (p *placer) estimateLoads() *protocol.PlacementHints {
 func (p *placer) getHints() *protocol.PlacementHints {
 	hints := p.estimateLoads()
 	for _, known := range p.collectors {
-		switch room := hints.BatchLimit - known.count; {
+		switch freeSlotCount := hints.BatchLimit - known.count; {
 		case !p.isCollecting(known, hints.BatchLimit):
 		case known.class.Slots == 0:
-			hints.Collector, hints.CollectorRoom = known.peer, room
+			hints.Collector, hints.CollectorRoom = known.peer, freeSlotCount
 		default:
-			hints.ClassCollectors = append(hints.ClassCollectors, protocol.ClassCollector{Class: known.class, Peer: known.peer, Room: room})
+			hints.ClassCollectors = append(hints.ClassCollectors, protocol.ClassCollector{Class: known.class, Peer: known.peer, Room: freeSlotCount})
 		}
 	}
 	return hints

@@ -40,7 +40,7 @@ func (v voterFacts) isEvacuating() bool       { return v.reason == removalReason
 func (v voterFacts) isStopping() bool         { return v.reason == removalReasonStopping }
 func (v voterFacts) isFollowerInDanger() bool { return v.isInDanger && !v.isLeader }
 
-// awaitsRemoval reports whether the voter's peer wants to delete its log, which it does only after its removal.
+// awaitsRemoval reports whether the voter's peer is waiting to delete its log, which it does only after its removal.
 func (v voterFacts) awaitsRemoval() bool { return v.isEvacuating() || v.reason == removalReasonRevoked }
 
 // getRemovalRank orders the voters by their reasons, then the silent ones first, then the slow ones, and the leader last.

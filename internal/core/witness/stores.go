@@ -88,7 +88,7 @@ func (p *placer) findReceiver(request *protocol.PrepareStore, budget searchBudge
 	classCollector := p.getCollector(p.table.Orders.GetSettings().GetBatchClass(first))
 	if search.Candidates[0].IsCollector {
 		collector = search.Collector
-		// Concurrent stores must not all claim the same room.
+		// Concurrent stores must not all claim the same space.
 		p.recordBatch(collector, first, len(request.Items))
 		if p.reactor.GetNow() < classCollector.trustedUntil {
 			done(collector)

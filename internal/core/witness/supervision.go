@@ -192,7 +192,7 @@ func (s *supervisor) probeTransfers() {
 	s.lastProbeTimes = map[protocol.TransferID]reactor.Instant{}
 	for pending := range s.leader.GetLedger().IterateTransfers() {
 		id, isStore, receiver := pending.ID, len(pending.Items) > 0, pending.Receiver
-		// The interval is scaled anew at each tick, so that a slowdown that has ended delays no probe.
+		// The interval is rescaled at each tick, so that a slowdown that has ended delays no probe.
 		last, found := previous[id]
 		isDue := found && now-last >= s.reactor.ScaleTimeout(transferProbeInterval)
 		if isDue {

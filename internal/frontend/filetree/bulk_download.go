@@ -47,7 +47,7 @@ func newBulkDownloader(ctx context.Context, archive *client.Client, stopJob cont
 	return &bulkDownloader{archive: archive, reader: archive.NewBulkReader(ctx), stopJob: stopJob}
 }
 
-// stopIfLinkIsDead ends the job if failure may be due to a dead link. Each queued read would otherwise wait for several timeouts, and then blame its group.
+// stopIfLinkIsDead ends the job if failure may be due to a dead link. Each queued read would otherwise wait for several timeouts, and then report its group as failed.
 func (d *bulkDownloader) stopIfLinkIsDead(failure error) {
 	if linkErr := d.archive.CheckLink(failure); linkErr != nil {
 		d.isLinkDead.Store(true)

@@ -51,10 +51,10 @@ type exporter struct {
 	directories sync.Map    // The paths below root of the directories that lead to an exported entry.
 	// realDirectories has the paths below root that were found to be directories, and no symbolic links.
 	realDirectories sync.Map
-	// temporaryLookalikes has the paths of the documents that are named like a temporary file.
-	temporaryLookalikes sync.Map
-	leftoverRemovals    sync.Map // A *sync.Once for each directory below root.
-	unansweredGroups    sync.Map // The groups that failed a lookup of isKnownAbsent.
+	// temporaryNamedDocuments has the paths of the documents that are named like a temporary file.
+	temporaryNamedDocuments sync.Map
+	leftoverRemovals        sync.Map // A *sync.Once for each directory below root.
+	unansweredGroups        sync.Map // The groups that failed a lookup of isKnownAbsent.
 
 	attributes               attributeChanges
 	stopExport               context.CancelCauseFunc
@@ -188,7 +188,7 @@ func (j *exporter) exportDirectory(ctx context.Context, path string, info client
 // claimPath fails if another document may have the same file.
 func (j *exporter) claimPath(ctx context.Context, path string) error {
 	if temporaryNamePattern.MatchString(filepath.Base(path)) {
-		j.temporaryLookalikes.Store(path, nil)
+		j.temporaryNamedDocuments.Store(path, nil)
 	}
 	if err := j.checkDirectory(filepath.Dir(path)); err != nil {
 		return err

@@ -89,7 +89,7 @@ func (j *exporter) removeLeftovers(ctx context.Context, directory string) {
 				continue
 			}
 			path, owner := filepath.Join(directory, entry.Name()), exportID(match[1])
-			if _, isDocument := j.temporaryLookalikes.Load(path); !isDocument && owner != j.id && !isResumable(owner, entry) && !owner.isRunning(filepath.Join(j.Directory, directory)) {
+			if _, isDocument := j.temporaryNamedDocuments.Load(path); !isDocument && owner != j.id && !isResumable(owner, entry) && !owner.isRunning(filepath.Join(j.Directory, directory)) {
 				workers.Go(func() error {
 					if j.isKnownAbsent(ctx, j.Prefix+filepath.ToSlash(path)) {
 						_ = j.root.Remove(path)

@@ -33,7 +33,7 @@ type Summary struct {
 	ByteCount  int64 // Of the copied or verified documents.
 	// IsPartial means that Verify has stopped early or lacks a part of the listing, so that Counts omits an unknown number of documents.
 	IsPartial bool
-	// UnprotectedCount is the number of documents for whose parity an import is waiting, or has waited in vain.
+	// UnprotectedCount is the number of documents for whose parity an import is waiting, or has waited without success.
 	UnprotectedCount int64
 }
 

@@ -89,7 +89,7 @@ var routes = []route{
 	{listBuckets, http.MethodGet, serviceResource, "", []string{"bucket-region", "continuation-token", "max-buckets", "prefix"}},
 }
 
-// unsupportedHeaderPrefixes start the headers of features that a client must not believe were applied.
+// unsupportedHeaderPrefixes start the headers of features that a client must not assume were applied.
 var unsupportedHeaderPrefixes = []string{
 	"X-Amz-Expected-Bucket-Owner", "X-Amz-Grant-", "X-Amz-Object-Lock-", "X-Amz-Rename-", "X-Amz-Server-Side-Encryption-", "X-Amz-Write-Offset-",
 }

@@ -20,8 +20,8 @@ const (
 	// to prove a failure. By default that is 5 minutes, which outlasts a sweep over 1,024 groups at 100 kbit/s.
 	retryPeriodFactor = 10
 	// Congestion can starve one connection while pings pass on others, and its effects last: a dial that has lost packets blocks
-	// its peer for 10 s, and only then can another begin. So the silence of a peer within congestionAftermath of congestion proves nothing.
-	congestionAftermath = 16 * time.Second
+	// its peer for 10 s, and only then can another begin. So the silence of a peer within congestionRecoveryPeriod of congestion proves nothing.
+	congestionRecoveryPeriod = 16 * time.Second
 	// From attempt persistentAttemptCount on, prompt pings prove the failure of a group, because the retries to failed groups can congest a slow link for good.
 	persistentAttemptCount = 4
 	// minRetryDelay outlasts the transport's backoff after a failed dial, during which a call fails at once.
@@ -105,9 +105,9 @@ func (p *Pacer) RunCall(ctx context.Context, call Call) error {
 	}
 }
 
-// getRetryPeriod lets a call with a short timeout outlast the aftermath of one brief congestion.
+// getRetryPeriod lets a call with a short timeout outlast the recovery from one brief congestion.
 func getRetryPeriod(call Call) time.Duration {
-	return max(retryPeriodFactor*min(call.StallTimeout, time.Hour), 2*congestionAftermath)
+	return max(retryPeriodFactor*min(call.StallTimeout, time.Hour), 2*congestionRecoveryPeriod)
 }
 
 // IsCongested reports whether replies have recently been late because of this machine's own traffic.
@@ -166,11 +166,11 @@ func (p *Pacer) runAttempt(ctx context.Context, call Call, stall stallLimit, att
 	// A refused connection fails at once, also if the local network is down. Only a later answer from elsewhere tells the difference.
 	p.startProbes()
 	isConfirmed := p.waitUntil(ctx, stall, func() bool { return !p.link.confirmedAt.Before(endedAt) })
-	isCalm := !p.link.wasCongested(congestionAftermath)
+	isUncongested := !p.link.wasCongested(congestionRecoveryPeriod)
 	if protocol.GetCode(err) == protocol.CodeNoMajority { // Any witness would have passed the request on, so one starved connection does not matter.
-		isCalm = isCalm || !p.link.wasCongested(duration) || attemptCount >= persistentAttemptCount
+		isUncongested = isUncongested || !p.link.wasCongested(duration) || attemptCount >= persistentAttemptCount
 	}
-	return isConfirmed && isCalm && p.link.wasResponsive(attempt, duration), err
+	return isConfirmed && isUncongested && p.link.wasResponsive(attempt, duration), err
 }
 
 // acquireSlot returns false if ctx ends or the link stalls first.

@@ -93,7 +93,7 @@ func runSweep(link *modelLink, isSilent func(target int) bool, serviceDuration t
 	return sweepResult{replyCount.Load(), silentCount.Load(), unreachedCount.Load()}, duration
 }
 
-func TestSweepBlamesExactlyTheSilentTargets(t *testing.T) {
+func TestSweepReportsExactlyTheSilentTargets(t *testing.T) {
 	const fast, millisecond = time.Microsecond, time.Millisecond
 	for name, scenario := range map[string]struct {
 		replyDuration, roundTrip, serviceDuration, stallDuration, maxDuration time.Duration
@@ -140,7 +140,7 @@ func TestSweepRepeatsACallWhoseReplyACongestedLinkHasLost(t *testing.T) {
 	}
 }
 
-func TestSweepBehindADeadLinkBlamesNoTarget(t *testing.T) {
+func TestSweepBehindADeadLinkReportsNoTarget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := &modelLink{replyDuration: time.Millisecond}
 		link.stallFor(35*time.Millisecond, time.Hour)
@@ -169,7 +169,7 @@ func TestImmediateFailureNeedsALaterAnswer(t *testing.T) {
 }
 
 // After a stall the pings pass again, while the dial to one peer still waits for its retransmission.
-func TestPeerIsNotBlamedForADialThatAStallHasStarved(t *testing.T) {
+func TestPeerIsNotReportedForADialThatAStallHasStarved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link, dialEndsAt := &modelLink{roundTrip: time.Millisecond}, time.Now().Add(15*time.Second)
 		link.stallFor(-time.Second, 5*time.Second)

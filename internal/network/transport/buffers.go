@@ -5,7 +5,7 @@ import "sync"
 const (
 	// bulkSize is the number of plaintext bytes that a Stream sends in one system call.
 	bulkSize = 128 << 10
-	// bulkCapacity adds room for the overhead of TLS records to bulkSize.
+	// bulkCapacity adds headroom for the overhead of TLS records to bulkSize.
 	bulkCapacity = bulkSize + 8<<10
 )
 

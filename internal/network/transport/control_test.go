@@ -176,8 +176,8 @@ func TestFullQueueDropsAndPreservesOrder(t *testing.T) {
 
 func TestBackoffFailsFastUntilAddressChanges(t *testing.T) {
 	archive := newTestArchive(t)
-	newcomer, client := archive.startPeer(2, Options{}), archive.createClient(Options{})
-	archive.addresses.Store(protocol.PeerID(1), newcomer.getAddress())
+	joinedPeer, client := archive.startPeer(2, Options{}), archive.createClient(Options{})
+	archive.addresses.Store(protocol.PeerID(1), joinedPeer.getAddress())
 	testassert.RequireCode(t, client.callEcho(1), protocol.CodeUnreachable)
 	client.mutex.Lock()
 	client.links[1].failure.retryAt = time.Now().Add(time.Hour)

@@ -23,7 +23,7 @@ type pendingSource struct {
 	socketCount int
 }
 
-// addSocket first makes room by closing the oldest socket of the source that has the most.
+// addSocket first frees a slot by closing the oldest socket of the source that has the most.
 func (p *pendingSockets) addSocket(s *socket, limit int) {
 	if len(p.entries) >= limit {
 		evicted := slices.MaxFunc(p.entries, func(left, right pendingSocket) int { return left.source.socketCount - right.source.socketCount })

@@ -133,7 +133,7 @@ func (s *socket) writeAll(bytes []byte) error {
 		return err
 	}
 	for len(bytes) > 0 {
-		// Connections take turns. Two chunks leave room for the TLS framing of a stream's chunk.
+		// Connections take turns. Two chunks leave headroom for the TLS framing of a stream's chunk.
 		chunk := s.meter.shaper.limitChunk(bytes, 2)
 		if err := s.waitForOutput(len(chunk)); err != nil {
 			return err

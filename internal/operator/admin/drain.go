@@ -16,7 +16,7 @@ var ErrPeerInUse = errors.New("nothing is revoked")
 // revokedPeers has the sorted IDs of an unforced revocation that are, or may become, those of peers.
 type revokedPeers struct {
 	ids []protocol.PeerID
-	// mustAnswer are those that must report an empty disk. The others are absent or have not joined, so the records vouch for them.
+	// mustAnswer are those that must report an empty disk. The others are absent or have not joined, so only the records are checked.
 	mustAnswer []protocol.PeerID
 }
 

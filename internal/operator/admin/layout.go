@@ -101,7 +101,7 @@ func (i *Issuer) writeOperatorFiles(layout Layout, authorityPath string, issued 
 	return createProfile(layout.GetAdminProfilePath(), i.operator)
 }
 
-// checkAuthorityIsSeparate compares files instead of paths, which links and letter case can disguise.
+// checkAuthorityIsSeparate compares files instead of paths, which links and letter case can make ambiguous.
 func (l Layout) checkAuthorityIsSeparate(authorityPath string) error {
 	authority, err := os.Stat(authorityPath)
 	for _, path := range []string{l.GetAdminProfilePath(), l.GetClientProfilePath(), l.getRegisterPath()} {

@@ -51,7 +51,7 @@ func findParityObstacle(s *Survey) health.Finding {
 		return reportCount(count, "document", health.LevelWarning, "parity_blocked", "too few peers are in service to protect %s by parity", "add peers")
 	}
 	return reportCount(countBlocked(protocol.ObstacleNoSpace), "document", health.LevelWarning, "parity_blocked",
-		"the peers have no room for the parity of %s", "add peers, have volunteers raise --max-storage, or delete documents")
+		"the peers have no space for the parity of %s", "add peers, have volunteers raise --max-storage, or delete documents")
 }
 
 func findLowTolerance(s *Survey) health.Finding {

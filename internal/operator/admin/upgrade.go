@@ -86,7 +86,7 @@ func (u *Upgrade) CheckFeasibility() error {
 		return fmt.Errorf("%w: %d upgraded peers are dialable and in service, expected at least %d, because each group needs its witnesses and %d other holders",
 			ErrTooFewUpgradedPeers, u.ReadyPeerCount, u.requiredPeerCount, minHolderCount)
 	case u.availableByteCount < u.movedByteCount:
-		return fmt.Errorf("%w: they have room for %s, and the others hold %s", ErrTooFewUpgradedPeers, units.Size(u.availableByteCount), units.Size(u.movedByteCount))
+		return fmt.Errorf("%w: they have space for %s, and the others hold %s", ErrTooFewUpgradedPeers, units.Size(u.availableByteCount), units.Size(u.movedByteCount))
 	}
 	return nil
 }

@@ -20,15 +20,15 @@ func TestUpgradeNeedsEnoughUpgradedPeers(t *testing.T) {
 		others     []Peer // Beside four ready ones.
 		isFeasible bool
 	}{
-		"nobody outdated": {nil, true},
-		"five ready":      {[]Peer{outdated, ready}, true},
-		"four ready":      {[]Peer{outdated}, false},
-		"outbound-only":   {[]Peer{outdated, changePeer(func(peer *Peer) { peer.IsDialable = false })}, false},
-		"unreachable":     {[]Peer{outdated, changePeer(func(peer *Peer) { peer.State = StateUnreachable })}, false},
-		"leaving":         {[]Peer{outdated, changePeer(func(peer *Peer) { peer.State = StateLeaving })}, false},
-		"faulty":          {[]Peer{outdated, changePeer(func(peer *Peer) { peer.Reason = protocol.RefusalDamagedDisk })}, false},
-		"too little room": {[]Peer{outdated, changePeer(func(peer *Peer) { peer.availableByteCount = 9 })}, false},
-		"outdated, left":  {[]Peer{changePeer(func(peer *Peer) { peer.FormatVersion, peer.State = protocol.FormatBase, StateLeft })}, true},
+		"nobody outdated":  {nil, true},
+		"five ready":       {[]Peer{outdated, ready}, true},
+		"four ready":       {[]Peer{outdated}, false},
+		"outbound-only":    {[]Peer{outdated, changePeer(func(peer *Peer) { peer.IsDialable = false })}, false},
+		"unreachable":      {[]Peer{outdated, changePeer(func(peer *Peer) { peer.State = StateUnreachable })}, false},
+		"leaving":          {[]Peer{outdated, changePeer(func(peer *Peer) { peer.State = StateLeaving })}, false},
+		"faulty":           {[]Peer{outdated, changePeer(func(peer *Peer) { peer.Reason = protocol.RefusalDamagedDisk })}, false},
+		"too little space": {[]Peer{outdated, changePeer(func(peer *Peer) { peer.availableByteCount = 9 })}, false},
+		"outdated, left":   {[]Peer{changePeer(func(peer *Peer) { peer.FormatVersion, peer.State = protocol.FormatBase, StateLeft })}, true},
 	} {
 		survey := &Survey{witnessCount: 3, Peers: append(slices.Repeat([]Peer{ready}, 4), testCase.others...)}
 		if err := survey.planUpgrade().CheckFeasibility(); testCase.isFeasible && err != nil || !testCase.isFeasible && !errors.Is(err, ErrTooFewUpgradedPeers) {

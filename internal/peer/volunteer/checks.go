@@ -306,10 +306,10 @@ func checkSpace(directory *datadir.Directory, report *control.Report) Check {
 	}
 	isLimitedByTraffic := report != nil && report.Traffic.Limit > 0 && int64(report.Traffic.LoadLimit) < report.Status.Holder.ByteCount+minAvailableBytes
 	if available < minAvailableBytes && !isLimitedByTraffic {
-		return newCheck("disk", health.LevelWarning, "only %s of room for documents, with %s free on the disk", units.Size(available), units.Size(freeBytes)).
+		return newCheck("disk", health.LevelWarning, "only %s of space for documents, with %s free on the disk", units.Size(available), units.Size(freeBytes)).
 			withNextStep("free space, or raise 'max_storage' in peer.toml")
 	}
-	return newCheck("disk", health.LevelOK, "%s of room for documents", units.Size(available))
+	return newCheck("disk", health.LevelOK, "%s of space for documents", units.Size(available))
 }
 
 // checkCopies includes the copies that only the witnesses know of, if report is not nil.

@@ -14,7 +14,7 @@ import (
 
 // Format version 1. The version is part of the file names, so no header exists whose damage could hide every copy.
 //
-// The label file is an array of slots, which never straddle a sector. A free slot is zeros, except for the
+// The label file is an array of slots, which never cross a sector boundary. A free slot is zeros, except for the
 // marker in its last byte, which distinguishes it from a label that reads as zeros. Earlier releases wrote no marker.
 // Integers are little-endian.
 //

@@ -96,7 +96,7 @@ func (o *openObject) Write(contents []byte) (writtenCount int, err error) {
 		chunkIndex, filledLength := o.writtenSize/chunkSize, int(o.writtenSize%chunkSize)
 		length := int(min(size-chunkIndex*chunkSize, chunkSize))
 		if filledLength == 0 {
-			if err := o.batch.makeRoom(run, length); err != nil {
+			if err := o.batch.ensureBufferSpace(run, length); err != nil {
 				return writtenCount, err
 			}
 		}

@@ -131,7 +131,7 @@ func (f *sharedFile) readBack(written extent, expectedChecksum uint32) (err erro
 	return errors.Join(ErrReadBackFailed, err)
 }
 
-// bufferSize is the size of each read and write buffer: four chunks and room for page alignment.
+// bufferSize is the size of each read and write buffer: four chunks and space for page alignment.
 const bufferSize = 4*chunkSize + 2*fsutil.PageSize
 
 var bufferPool = sync.Pool{New: func() any { return new(fsutil.NewAlignedBuffer(bufferSize)) }}

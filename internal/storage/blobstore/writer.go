@@ -201,7 +201,7 @@ func (w *BatchWriter) encryptObject(run *runWriter, key *copyKey, size int64, so
 	w.hash.Reset()
 	for index := int64(0); index*chunkSize < size; index++ {
 		length := int(min(size-index*chunkSize, chunkSize))
-		if err := w.makeRoom(run, length); err != nil {
+		if err := w.ensureBufferSpace(run, length); err != nil {
 			return err
 		}
 		chunk := (*run.buffer)[run.bufferLength:][:length]
@@ -215,8 +215,8 @@ func (w *BatchWriter) encryptObject(run *runWriter, key *copyKey, size int64, so
 	return nil
 }
 
-// makeRoom flushes the buffer of run unless a chunk of chunkLength bytes fits.
-func (w *BatchWriter) makeRoom(run *runWriter, chunkLength int) error {
+// ensureBufferSpace flushes the buffer of run unless a chunk of chunkLength bytes fits.
+func (w *BatchWriter) ensureBufferSpace(run *runWriter, chunkLength int) error {
 	if run.bufferLength+chunkLength+tagSize <= bufferSize {
 		return nil
 	}

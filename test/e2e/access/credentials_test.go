@@ -100,21 +100,21 @@ func TestRestoredAdministratorFindsAndRevokesEveryLostProfile(t *testing.T) {
 func TestRevokeRefusesUnknownIDsAndAdministratorsWithoutTheCAKey(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5})
-	deputy, reader := harness.InviteProfile(t, cluster, "admin"), harness.InviteProfile(t, cluster, "reader")
+	secondAdministrator, reader := harness.InviteProfile(t, cluster, "admin"), harness.InviteProfile(t, cluster, "reader")
 	first, mistyped := cluster.Admin.GetSession().GetSelf().ID, (reader.ID ^ 1).String()
 	synchronizeOrders(t, cluster)
 	harness.ExpectOutputText(t, cluster.RunCommand("revoke", reader.ID.String(), mistyped).ExpectExitCode(2).Stderr, mistyped)
-	harness.ExpectOutputText(t, cluster.RunCommand("revoke", first.String(), "--profile", deputy.Path).ExpectExitCode(1).Stderr, "needs the CA key")
-	cluster.RunCommand("invite", "--role", "admin", "--out", filepath.Join(t.TempDir(), "third.toml"), "--profile", deputy.Path).ExpectExitCode(1)
+	harness.ExpectOutputText(t, cluster.RunCommand("revoke", first.String(), "--profile", secondAdministrator.Path).ExpectExitCode(1).Stderr, "needs the CA key")
+	cluster.RunCommand("invite", "--role", "admin", "--out", filepath.Join(t.TempDir(), "third.toml"), "--profile", secondAdministrator.Path).ExpectExitCode(1)
 	cluster.RunCommand("revoke", mistyped, "--force").ExpectExitCode(0)
 	synchronizeOrders(t, cluster)
 	cluster.RunCommand("ls", "--profile", reader.Path).ExpectExitCode(0)
 	cluster.RunCommand("credentials", "--profile", reader.Path).ExpectExitCode(1)
 
-	cluster.RunCommand("revoke", reader.ID.String(), "--profile", deputy.Path).ExpectExitCode(0)
-	cluster.RunCommand("revoke", first.String(), "--profile", deputy.Path, "--ca-key", cluster.GetAuthorityPath()).ExpectExitCode(0)
-	harness.WaitForCredential(cluster, deputy.Path, reader.ID, true)
-	harness.WaitForCredential(cluster, deputy.Path, first, true)
+	cluster.RunCommand("revoke", reader.ID.String(), "--profile", secondAdministrator.Path).ExpectExitCode(0)
+	cluster.RunCommand("revoke", first.String(), "--profile", secondAdministrator.Path, "--ca-key", cluster.GetAuthorityPath()).ExpectExitCode(0)
+	harness.WaitForCredential(cluster, secondAdministrator.Path, reader.ID, true)
+	harness.WaitForCredential(cluster, secondAdministrator.Path, first, true)
 }
 
 func TestInitWritesTheCAKeyElsewhere(t *testing.T) {

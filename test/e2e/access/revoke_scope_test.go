@@ -69,12 +69,12 @@ func TestForcedRevokeByAddressSparesASuccessor(t *testing.T) {
 func TestOrdersThatAnAdministratorGivesDuringItsRevocationStand(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
-	deputy := harness.InviteProfile(t, cluster, "admin")
+	secondAdministrator := harness.InviteProfile(t, cluster, "admin")
 	cluster.PausePeer(harness.ListNonWitnesses(cluster)[0])
 	revocation := make(chan testcluster.Output)
-	go func() { revocation <- cluster.RunCommand("revoke", deputy.ID.String()) }()
+	go func() { revocation <- cluster.RunCommand("revoke", secondAdministrator.ID.String()) }()
 	var confirmed []protocol.PeerID
-	for id := protocol.PeerID(1); cluster.RunCommand("revoke", id.String(), "--force", "--profile", deputy.Path).ExitCode == 0; id++ {
+	for id := protocol.PeerID(1); cluster.RunCommand("revoke", id.String(), "--force", "--profile", secondAdministrator.Path).ExitCode == 0; id++ {
 		confirmed = append(confirmed, id)
 	}
 	(<-revocation).ExpectExitCode(0)
@@ -86,42 +86,42 @@ func TestOrdersThatAnAdministratorGivesDuringItsRevocationStand(t *testing.T) {
 	})
 }
 
-// revokeBeyondSplit makes deputy revoke a writer on three peers, which it leaves killed. No other peer has that order.
-func revokeBeyondSplit(t *testing.T, cluster *testcluster.Cluster) (deputy, stolen admin.Invitation, farSide []*testcluster.Peer) {
-	deputy, stolen = harness.InviteProfile(t, cluster, "admin"), harness.InviteProfile(t, cluster, "writer")
+// revokeBeyondSplit makes secondAdministrator revoke a writer on three peers, which it leaves killed. No other peer has that order.
+func revokeBeyondSplit(t *testing.T, cluster *testcluster.Cluster) (secondAdministrator, stolen admin.Invitation, farSide []*testcluster.Peer) {
+	secondAdministrator, stolen = harness.InviteProfile(t, cluster, "admin"), harness.InviteProfile(t, cluster, "writer")
 	synchronizeOrders(t, cluster)
 	others := harness.ListNonWitnesses(cluster)
 	farSide, nearSide := others[:3], append(cluster.GetWitnesses(0), others[3:]...)
 	harness.KillEachPeer(nearSide)
-	command := cluster.NewCommand("revoke", stolen.ID.String(), "--profile", deputy.Path)
+	command := cluster.NewCommand("revoke", stolen.ID.String(), "--profile", secondAdministrator.Path)
 	command.Env = append(command.Environ(), "XDG_CACHE_HOME="+t.TempDir())
 	command.WaitForOutput().ExpectExitCode(0)
 	harness.KillEachPeer(farSide)
 	harness.StartEachPeer(cluster, nearSide)
-	return deputy, stolen, farSide
+	return secondAdministrator, stolen, farSide
 }
 
 func TestRevokeOfAnAdministratorWaitsForOrdersBeyondASplit(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
 	reader := harness.InviteProfile(t, cluster, "reader")
-	deputy, stolen, farSide := revokeBeyondSplit(t, cluster)
-	harness.ExpectOutputText(t, cluster.RunCommand("revoke", deputy.ID.String(), reader.ID.String()).ExpectExitCode(4).Stderr, "cut off")
-	cluster.RunCommand("settings", "set", "rotation=paused", "--profile", deputy.Path).ExpectExitCode(1)
-	harness.WaitForCredential(cluster, cluster.GetAdminProfilePath(), deputy.ID, false)
+	secondAdministrator, stolen, farSide := revokeBeyondSplit(t, cluster)
+	harness.ExpectOutputText(t, cluster.RunCommand("revoke", secondAdministrator.ID.String(), reader.ID.String()).ExpectExitCode(4).Stderr, "cut off")
+	cluster.RunCommand("settings", "set", "rotation=paused", "--profile", secondAdministrator.Path).ExpectExitCode(1)
+	harness.WaitForCredential(cluster, cluster.GetAdminProfilePath(), secondAdministrator.ID, false)
 	harness.WaitForCredential(cluster, cluster.GetAdminProfilePath(), reader.ID, true)
 
 	harness.StartEachPeer(cluster, farSide)
-	harness.WaitForExitCode(t, cluster, 0, "revoke", deputy.ID.String())
+	harness.WaitForExitCode(t, cluster, 0, "revoke", secondAdministrator.ID.String())
 	harness.WaitForCredential(cluster, cluster.GetAdminProfilePath(), stolen.ID, true)
 }
 
 func TestRevokeDoesNotMistakeAnUnlistedAdministratorForRevoked(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5})
-	deputy, unlisted := harness.InviteProfile(t, cluster, "admin"), strings.Repeat("ab", 8)
+	secondAdministrator, unlisted := harness.InviteProfile(t, cluster, "admin"), strings.Repeat("ab", 8)
 	cluster.RunCommand("revoke", unlisted, "--force", "--ca-key", filepath.Join(t.TempDir(), "unmounted.key")).ExpectExitCode(1)
-	cluster.RunCommand("revoke", unlisted, "--force", "--profile", deputy.Path).ExpectExitCode(0)
+	cluster.RunCommand("revoke", unlisted, "--force", "--profile", secondAdministrator.Path).ExpectExitCode(0)
 	harness.ExpectOutputText(t, cluster.RunCommand("revoke", unlisted).ExpectExitCode(2).Stderr, "--force")
 	cluster.RunCommand("revoke", unlisted, "--force").ExpectExitCode(0)
 	cluster.RunCommand("revoke", unlisted).ExpectExitCode(0)
@@ -135,21 +135,21 @@ func TestPeerReturnsToServiceOnceItsRevocationIsVoid(t *testing.T) {
 	source, _ := harness.FindLargestHolder(cluster, documents)
 	others := slices.DeleteFunc(harness.ListNonWitnesses(cluster), func(peer *testcluster.Peer) bool { return peer == source })
 	neighbor, nearSide := others[0], append(cluster.GetWitnesses(0), others[1:]...)
-	deputy, cacheDirectory := harness.InviteProfile(t, cluster, "admin"), t.TempDir()
-	runAsDeputy := func(arguments ...string) testcluster.Output {
-		command := cluster.NewCommand(append(arguments, "--profile", deputy.Path)...)
+	secondAdministrator, cacheDirectory := harness.InviteProfile(t, cluster, "admin"), t.TempDir()
+	runAsSecondAdministrator := func(arguments ...string) testcluster.Output {
+		command := cluster.NewCommand(append(arguments, "--profile", secondAdministrator.Path)...)
 		command.Env = append(command.Environ(), "XDG_CACHE_HOME="+cacheDirectory)
 		return command.WaitForOutput()
 	}
 	synchronizeOrders(t, cluster)
-	runAsDeputy("peers").ExpectExitCode(0) // It caches the address of every peer.
+	runAsSecondAdministrator("peers").ExpectExitCode(0) // It caches the address of every peer.
 	source.Kill()
 	neighbor.Kill()
-	harness.WaitForExitCode(t, cluster, 0, "revoke", deputy.ID.String(), "--reply-timeout", "2s")
+	harness.WaitForExitCode(t, cluster, 0, "revoke", secondAdministrator.ID.String(), "--reply-timeout", "2s")
 	harness.KillEachPeer(nearSide)
 	cluster.StartPeer(neighbor)
 	cluster.WaitUntil("the neighbor has saved the order of the revoked administrator", func(context.Context) error {
-		output := runAsDeputy("revoke", "--force", source.ID.String(), "--reply-timeout", "1s", "--timeout", "8s")
+		output := runAsSecondAdministrator("revoke", "--force", source.ID.String(), "--reply-timeout", "1s", "--timeout", "8s")
 		if !harness.ReadSavedTable(t, neighbor).Orders.IsRevoked(source.ID) {
 			return errors.New(output.Stderr)
 		}

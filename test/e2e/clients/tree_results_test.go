@@ -316,7 +316,7 @@ func TestHangupEndsAGetThatIsBlockedOnAPipe(t *testing.T) {
 	}
 }
 
-func TestInterruptedGetBlamesNoHolder(t *testing.T) {
+func TestInterruptedGetReportsNoHolderFailure(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartSmallCluster(t, true), t.TempDir()
 	cluster.PutDocuments(testcluster.GenerateDocuments("b", 1, 32<<20))

@@ -35,7 +35,7 @@ func TestPeerStartsOnAReadOnlyFileSystemAndHandsOff(t *testing.T) {
 	cluster.ExpectDocuments(documents)
 }
 
-func TestDoctorThroughAReadOnlyMountBelievesTheRunningPeer(t *testing.T) {
+func TestDoctorThroughAReadOnlyMountUsesTheReportOfTheRunningPeer(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1})
 	harness.WaitForExitCode(t, cluster, 0, "doctor", "--data-dir", testdisk.MountReadOnlyView(t, cluster.GetPeers()[0].DataDirectory).Path)

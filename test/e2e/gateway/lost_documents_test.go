@@ -359,7 +359,7 @@ func TestKnownIssueBisyncTakesAnUnreadableDocumentForChanged(t *testing.T) {
 	testassert.ExpectKnownIssue(t, violation)
 }
 
-func TestInterruptedStatBlamesNoHolder(t *testing.T) {
+func TestInterruptedStatReportsNoHolderFailure(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
 	cluster.PutDocuments(testcluster.Documents{"b/key": []byte("hello")})

@@ -406,7 +406,7 @@ func TestRefusedCopyAdmitsNoUpload(t *testing.T) {
 	gateway.RepeatRequest(http.MethodPut, "/bucket/key", "draft", rcloneUserAgent).ExpectResult(t, http.StatusConflict, "OperationAborted")
 }
 
-// An rcat that began before the gateway, and a copy with --no-check-dest, send the same request as a misled rclone.
+// An rcat that began before the gateway, and a copy with --no-check-dest, send the same request as an rclone that has compared a placeholder.
 func TestKnownIssueNewGatewayRefusesAnUploadWithoutALookup(t *testing.T) {
 	t.Parallel()
 	modificationTime := fmt.Sprint("X-Amz-Meta-Mtime: ", time.Now().Add(-time.Hour).Unix())

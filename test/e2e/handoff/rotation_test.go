@@ -87,7 +87,7 @@ func startMixedOperations(c *testcluster.Cluster, recorder *history.Recorder, na
 	})
 }
 
-// startCheckedReads reads documents that never change. Only a refusal that blames no copy is acceptable.
+// startCheckedReads reads documents that never change. Only a refusal that reports no damaged copy is acceptable.
 func startCheckedReads(t *testing.T, c *testcluster.Cluster, documents testcluster.Documents) (stop func()) {
 	names, generators := documents.ListNames(), newGenerators(4)
 	return c.RepeatInBackground(len(generators), 5*time.Millisecond, func(ctx context.Context, worker int) {

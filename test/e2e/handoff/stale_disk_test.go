@@ -104,8 +104,8 @@ func TestWitnessWithLostDiskDoesNotVote(t *testing.T) {
 		recorder := history.NewRecorder()
 		testassert.RequireNoError(t, recorder.Put(t.Context(), c.Client, name, "old"))
 		witnesses := c.GetWitnesses(0)
-		forgetful, lagging, current := witnesses[0], witnesses[1], witnesses[2]
-		loseDisk := prepareLoss(c, forgetful)
+		rolledBack, lagging, current := witnesses[0], witnesses[1], witnesses[2]
+		loseDisk := prepareLoss(c, rolledBack)
 		c.WaitForFullStrength()
 		stopReads := startRecordedReads(c, recorder, name)
 
@@ -114,7 +114,7 @@ func TestWitnessWithLostDiskDoesNotVote(t *testing.T) {
 		current.Kill()
 		loseDisk()
 		c.StartPeer(lagging)
-		c.StartPeer(forgetful)
+		c.StartPeer(rolledBack)
 		reader := c.OpenClient(c.GetClientProfilePath(), client.Options{Timeout: refusalPeriod})
 		if record, err := reader.Stat(t.Context(), name); client.GetCode(err) != client.CodeNoMajority {
 			t.Errorf("stat without the only current witness returned version %d and error %v, expected no_majority", record.Version, err)

@@ -16,7 +16,7 @@ import (
 	"custody/test/testcluster"
 )
 
-func TestCommandsBlameNothingBehindASlowLink(t *testing.T) {
+func TestCommandsReportNoFailureBehindASlowLink(t *testing.T) {
 	t.Parallel()
 	const documentCount, linkRate = 300, 256_000 / 8
 	options := testcluster.Options{PeerCount: 24, GroupCount: 1024, Epoch: time.Hour, Weight: 48}
@@ -43,7 +43,7 @@ func TestCommandsBlameNothingBehindASlowLink(t *testing.T) {
 	})
 }
 
-func TestListingBehindADeadLinkBlamesNoGroup(t *testing.T) {
+func TestListingBehindADeadLinkReportsNoGroupFailure(t *testing.T) {
 	t.Parallel()
 	testcluster.RunInHomes(t, testcluster.Options{GroupCount: 64}, homenet.Population{}, func(c *testcluster.Cluster) {
 		archive := c.OpenClient(c.GetClientProfilePath(), client.Options{Timeout: 3 * time.Second})
@@ -58,7 +58,7 @@ func TestListingBehindADeadLinkBlamesNoGroup(t *testing.T) {
 	})
 }
 
-func TestVerifyStopsAtADeadLinkAndBlamesNoDocument(t *testing.T) {
+func TestVerifyStopsAtADeadLinkAndReportsNoDocument(t *testing.T) {
 	t.Parallel()
 	const timeout = 4 * time.Second
 	testcluster.RunInHomes(t, testcluster.Options{GroupCount: 256, Epoch: time.Hour}, homenet.Population{}, func(c *testcluster.Cluster) {

@@ -133,8 +133,8 @@ func TestDashboardExplainsAnOverlongNameAndARevokedProfile(t *testing.T) {
 	page.SubmitForm("#object-form", strings.Repeat("n", 100_000))
 	page.WaitForText("#object-summary", "longer than any document")
 
-	deputy, first := harness.InviteProfile(t, cluster, "admin"), cluster.Admin.GetSession().GetSelf().ID
-	harness.WaitForCredential(cluster, deputy.Path, first, false)
-	cluster.RunCommand("revoke", first.String(), "--profile", deputy.Path, "--ca-key", cluster.GetAuthorityPath()).ExpectExitCode(0)
+	secondAdministrator, first := harness.InviteProfile(t, cluster, "admin"), cluster.Admin.GetSession().GetSelf().ID
+	harness.WaitForCredential(cluster, secondAdministrator.Path, first, false)
+	cluster.RunCommand("revoke", first.String(), "--profile", secondAdministrator.Path, "--ca-key", cluster.GetAuthorityPath()).ExpectExitCode(0)
 	page.WaitForText("#next-step", "neither revoked nor expired")
 }

@@ -159,7 +159,7 @@ func TestRevocationGivesUpOnlyWhatCannotBeDecoded(t *testing.T) {
 	harness.ExpectEmptyDisk(t, holder)
 }
 
-func TestAuditBlamesNobodyUnderRotationFillsAndDeletes(t *testing.T) {
+func TestAuditReportsNoFindingUnderRotationFillsAndDeletes(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Parity: true, PeerCount: 10, GroupCount: 2, Epoch: time.Second})
 	documents := testcluster.GenerateDocuments("papers/", 100, 1000)

@@ -166,13 +166,13 @@ func TestEventsReportsAGapForAGroupThatNeverAnswers(t *testing.T) {
 func TestIncompleteRenewPublishesCredentials(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1})
-	deputy, operator := harness.InviteProfile(t, cluster, "admin"), testassert.RequireValue(profile.Load(cluster.GetAdminProfilePath()))
+	secondAdministrator, operator := harness.InviteProfile(t, cluster, "admin"), testassert.RequireValue(profile.Load(cluster.GetAdminProfilePath()))
 	offline := testassert.RequireValue(admin.LoadIssuer(operator, cluster.GetAuthorityPath()))
 	offline.Register = cluster.GetRegister(operator)
 	id := testassert.RequireValue(offline.InviteClient(filepath.Join(t.TempDir(), "writer.toml"), protocol.RoleWriter))
 	harness.ListNonWitnesses(cluster)[0].Kill()
 	cluster.RunCommand("renew").ExpectExitCode(4)
-	harness.WaitForCredential(cluster, deputy.Path, id, false)
+	harness.WaitForCredential(cluster, secondAdministrator.Path, id, false)
 }
 
 func TestConcurrentRostersGiveEachNameOneID(t *testing.T) {

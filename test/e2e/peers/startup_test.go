@@ -101,12 +101,12 @@ func TestPeersFollowChangedAddresses(t *testing.T) {
 		testassert.RequireNoError(t, err)
 		peer.Arguments = []string{"--listen", host.Listen.String(), "--advertise", ""}
 	}
-	newcomer := cluster.JoinPeer("--listen", vacated.Listen.String(), "--advertise", vacated.Advertise.String())
+	joinedPeer := cluster.JoinPeer("--listen", vacated.Listen.String(), "--advertise", vacated.Advertise.String())
 	cluster.StartPeer(holder)
 	cluster.StartPeer(witness)
 	cluster.ExpectDocuments(documents)
 	if actual := cluster.GetHolder("b/0"); actual != holder {
-		t.Errorf("the holder is %s, expected %s; the newcomer is %s", actual.ID, holder.ID, newcomer.ID)
+		t.Errorf("the holder is %s, expected %s; the joined peer is %s", actual.ID, holder.ID, joinedPeer.ID)
 	}
 	cluster.ResumeRotation()
 	cluster.WaitForHandoffs(2, documents.ListNames()...)

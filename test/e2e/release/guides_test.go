@@ -99,8 +99,8 @@ func TestDoctorOfAStoppedPeerAppliesItsStorageLimit(t *testing.T) {
 	invitationPath, dataDirectory := filepath.Join(t.TempDir(), "invitation.toml"), filepath.Join(t.TempDir(), "peer")
 	cluster.RunCommand("invite", "--role", "peer", "--out", invitationPath).ExpectExitCode(0)
 	cluster.RunCommand("join", "--invite", invitationPath, "--data-dir", dataDirectory, "--max-storage", "50MB").ExpectExitCode(0)
-	if output := cluster.RunCommand("doctor", "--data-dir", dataDirectory).ExpectExitCode(1).Stdout; !strings.Contains(output, "50 MB of room") {
-		t.Errorf("doctor printed %q, expected 50 MB of room", output)
+	if output := cluster.RunCommand("doctor", "--data-dir", dataDirectory).ExpectExitCode(1).Stdout; !strings.Contains(output, "50 MB of space") {
+		t.Errorf("doctor printed %q, expected 50 MB of space", output)
 	}
 }
 

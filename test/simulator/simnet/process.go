@@ -21,7 +21,7 @@ type Process struct {
 	Reactor *reactor.Reactor
 	// WallClockOffset is the error of the process's wall clock.
 	WallClockOffset time.Duration
-	// ResolveAddress returns the address at which the process believes a peer to be. Nil means that it is always right.
+	// ResolveAddress returns the address that the process has recorded for a peer. Nil means that it is always right.
 	ResolveAddress func(protocol.PeerID) string
 	// Relays, unless empty, makes the process outbound-only: a dial to it needs one of them.
 	Relays []protocol.PeerID

@@ -26,14 +26,14 @@ func (t *Table) SetCollections(states ...protocol.Collection) *protocol.Collecti
 	t.records.SetCollections(t.states)
 	reply := &protocol.CollectionStates{}
 	for _, state := range states {
-		reply.States = append(reply.States, t.states.FindRival(state))
+		reply.States = append(reply.States, t.states.FindConflictingState(state))
 	}
 	return reply
 }
 
 // ChangeCollection applies protocol.ChangeCollection.
 func (t *Table) ChangeCollection(state protocol.Collection) *protocol.CollectionStates {
-	if known := t.states.FindRival(state); state.Revision != known.Revision+1 {
+	if known := t.states.FindConflictingState(state); state.Revision != known.Revision+1 {
 		return &protocol.CollectionStates{States: []protocol.Collection{known}}
 	}
 	return t.SetCollections(state)

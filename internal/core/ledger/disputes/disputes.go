@@ -32,7 +32,7 @@ func (l List) FindHolder(id protocol.ObjectID) protocol.PeerID {
 	return 0
 }
 
-// AcceptsObject reports whether an object is not yet listed, and the list has room for it.
+// AcceptsObject reports whether an object is not yet listed, and the list has capacity for it.
 func (l List) AcceptsObject(id protocol.ObjectID) bool {
 	_, isListed := l.findIndex(id)
 	return !isListed && len(l) < maxCount

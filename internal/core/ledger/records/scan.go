@@ -71,7 +71,7 @@ func (t *Table) SummarizeCopies() []CopySummary {
 }
 
 // FindRecordedCopy returns the recorded copy of an object and its holder, or zero values.
-// It also answers while a recovery cannot vouch for the record, so a read must not use it.
+// It also answers while a recovery cannot confirm the record, so a read must not use it.
 func (t *Table) FindRecordedCopy(id protocol.ObjectID) (recorded protocol.CopyRef, holder protocol.PeerID) {
 	if found := t.FindObject(id); found != nil {
 		return found.Label.GetRef(), t.GetHolder(found)

@@ -17,7 +17,7 @@ func (s *State) MayAddStripes() bool { return s.IsClosed() || s.IsAwaitingWitnes
 // MayLackRecords reports whether an unasked peer may have an object, so that the absence of its record proves nothing.
 func (s *State) MayLackRecords() bool { return s.IsRunning() && !s.progress.confirmsAbsence }
 
-// isUnrecovered reports whether the ledger cannot vouch for an object.
+// isUnrecovered reports whether the ledger cannot confirm an object.
 func (s *State) isUnrecovered(id protocol.ObjectID, current *records.Object) bool {
 	switch {
 	case s.progress.isClosed:

@@ -1,7 +1,7 @@
 // Package slab allocates values that a 32-bit index identifies, which takes half the memory of a pointer.
 package slab
 
-// pageLength is small, because a peer of a young archive has hundreds of nearly empty ledgers.
+// pageLength is small, because a peer of a new archive has hundreds of nearly empty ledgers.
 // 39 records of 104 bytes fill Go's size class of 4 KiB.
 const pageLength = 39
 

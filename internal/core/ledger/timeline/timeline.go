@@ -130,7 +130,7 @@ func (t *Timeline) IsDivergentTransfer(transfer protocol.HeldTransfer) bool {
 	return isListed
 }
 
-// AcceptsDivergentTransfer reports whether transfer is not yet recorded, and the list has room for it.
+// AcceptsDivergentTransfer reports whether transfer is not yet recorded, and the list has capacity for it.
 func (t *Timeline) AcceptsDivergentTransfer(transfer protocol.HeldTransfer) bool {
 	return len(t.divergentTransfers) < maxDivergentTransferCount && !t.IsDivergentTransfer(transfer)
 }

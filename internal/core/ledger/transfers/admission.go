@@ -1,7 +1,7 @@
 package transfers
 
 // A transfer may stay pending for minutes, and every snapshot includes it. A ledger therefore refuses more than MaxCount.
-// To leave room for the more urgent kinds, its leader proposes stores only up to maxStoreCount,
+// To leave headroom for the more urgent kinds, its leader proposes stores only up to maxStoreCount,
 // and any transfer but an evacuation only up to maxOrdinaryCount. Neither of these two limits is part of a command's effect.
 const (
 	MaxCount         = 1024

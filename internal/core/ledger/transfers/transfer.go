@@ -99,7 +99,7 @@ func (t *Transfer) HasPendingKey(index int, key protocol.RequestID) bool {
 // GetHandoffObject returns the record whose copy the transfer replaces at index, or nil.
 func (t *Transfer) GetHandoffObject(index int) *records.Object { return t.handoffObjects[index] }
 
-// tagMask selects the bits of a position that records.Object.Handoff has room for. No transfer stays pending for 2^31 entries.
+// tagMask selects the bits of a position that records.Object.Handoff has space for. No transfer stays pending for 2^31 entries.
 const tagMask = 1<<31 - 1
 
 // getTag returns the value of records.Object.Handoff that names the transfer, which is never zero.

@@ -89,7 +89,7 @@ func TestFullTableGuardsEveryCallerUntilItIsIdle(t *testing.T) {
 		time.Sleep(time.Second)
 		table.recordFailure(lookup{rclone, "b/last", exactName}, "")
 		if table.hasFailedLookup(other, "c/key") || !table.hasFailedLookup(rclone, "b/last") {
-			t.Error("idle failures have made no room for a new one")
+			t.Error("idle failures have freed no slot for a new one")
 		}
 	})
 }

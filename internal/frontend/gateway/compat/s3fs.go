@@ -35,7 +35,7 @@ func (g *Guard) checkDirectoryAbsence(ctx context.Context, prefix string) error 
 }
 
 // checkFallbackLookup returns an error if name is that of a directory, and a file with that name may exist. s3fs asks for
-// the directory after its lookup of the file has failed, and believes the last answer. After a 404 it would open the file as empty.
+// the directory after its lookup of the file has failed, and uses the last answer. After a 404 it would open the file as empty.
 func (g *Guard) checkFallbackLookup(ctx context.Context, name string) error {
 	bucket, key := splitName(name)
 	fileKey := strings.TrimSuffix(strings.TrimSuffix(key, "/"), s3fsFolderSuffix)
