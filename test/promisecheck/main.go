@@ -2,7 +2,19 @@
 // what clients and disks show, and checks the record against the promises of docs/promises.md.
 //
 // It observes the archive only through the executable, the client package and the peers' files.
-// The exit code is 0 if every promise held, 1 for a violation and 2 if the run itself failed.
+// The exit code is 0 if every promise held, 1 for a violation and 2 if the run itself failed. -seed repeats the random choices, but not the timing.
+//
+// It needs Linux, and above 40 peers unshare, ip and nft. I/O errors need strace, and a full disk needs root. A run names each fault that it omits.
+//
+// It accepts only these exceptions:
+//
+//   - --accept-lost-writes undoes a delete, or serves a failed store, of a group's last 2 s. It prints how often that occurred.
+//   - A read is refused as missing or corrupt, for a copy that the run has damaged, until an answer has shown a later copy.
+//   - A setting is unconfirmed, while the run has killed at least half of the voters of group 0.
+//
+// Only other tests cover the loss of unsynchronized writes, clock steps, frozen and copy-on-write file systems, clients that are cut off
+// with revoked peers, --accept-stale, and S3 during a recovery. The same holds for P5 with full uplinks or storage, in a split of home
+// links, or while three peers fail together. No test covers damage of identity.toml and peer.toml, or random faults during the return of revoked peers.
 package main
 
 import (

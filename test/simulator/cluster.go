@@ -1,7 +1,22 @@
 // Package simulator runs the production node on a simulated clock, network and
 // disk, injects faults, and checks the archive's invariants and promises.
 //
-// A run is single-threaded and a function of its seed.
+// A run is single-threaded and a function of its seed. Parity is off unless shape.Parity is set.
+//
+// The oracle accepts only these exceptions:
+//
+//   - A copy is lost, refused and never moves, if the run destroyed it.
+//   - An intact copy is recorded as damaged, if the run failed two reads of it in a row.
+//   - A peer of a superseded generation wipes, streams or reads, if it knows neither of the recovery nor of its revocation.
+//     The clients' history is still checked.
+//   - Any wipe, stream or served copy, if a test of restored witnesses has given a log two histories. That test must judge the result itself.
+//   - A peer other than the holder hands off the recorded version, if the record is damaged or adopted, or its copy is from an aborted handoff.
+//   - A protected version ends in a recovery, if a delete of unknown outcome is open, or --accept-stale left its holder unasked.
+//   - A spare copy remains after the faults, if it may be the last one: it is a kept version, its label was unreadable during
+//     a recovery, or both it and the recorded copy are damaged.
+//   - A spare copy remains during a fault, if a later fault or change of witnesses cut its peer off from the group.
+//   - A copy is late during a fault, if its holder's uplink needs over 30 s for what it holds and for its first stream
+//     to each failing receiver. The excess is added to the limit.
 package simulator
 
 import (

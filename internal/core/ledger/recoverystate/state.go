@@ -14,6 +14,14 @@
 //   - A peer that has not been asked may have a newer version. The group is therefore closed to reads and writes
 //     until a RecordProgress opens it.
 //
+// A missing record makes a version obsolete, up to the last store of that source replica. It only withholds the version if:
+//
+//   - the replica has missed a generation;
+//   - two ledgers have applied different writes. From the first difference on, the version even stays a candidate;
+//   - their retained writes do not overlap, and they share no later generation;
+//   - a replica has recorded a divergent transfer or contradicts the route, none reaches the route, or most voters have lost writes;
+//   - the timeline of the freshest log lacks a command that another replica has applied, or the origin of a copy that would be wiped.
+//
 // The ordinary commands and queries of a ledger use only the methods in normal_path.go, and its leader those in queries.go,
 // aliases.go and the fork_*.go files. Each of these exported methods accepts a nil State.
 package recoverystate
