@@ -126,7 +126,8 @@ func (c *Client) RepairBuckets(ctx context.Context) error {
 				return wrapError("repair buckets", "", err)
 			}
 		}
-		if query.Start = page.Next; !page.HasMore || !sealing.IsBucketMarker(page.Next) {
+		query.Start = page.Next
+		if !page.HasMore || !sealing.IsBucketMarker(page.Next) {
 			return nil
 		}
 	}

@@ -127,7 +127,8 @@ type thresholdReader struct {
 func (r *thresholdReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
 	if r.remainingCount >= 0 {
-		if r.remainingCount -= int64(count); r.remainingCount < 0 {
+		r.remainingCount -= int64(count)
+		if r.remainingCount < 0 {
 			r.onThreshold()
 		}
 	}

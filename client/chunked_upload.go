@@ -324,7 +324,8 @@ func (p *uploadProgress) addChunk(size int64) func(int64) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		sentSize = min(sentSize, size)
-		if p.byteCount, countedSize = p.byteCount+sentSize-countedSize, sentSize; p.report != nil {
+		p.byteCount, countedSize = p.byteCount+sentSize-countedSize, sentSize
+		if p.report != nil {
 			p.report(p.byteCount)
 		}
 	}

@@ -92,7 +92,8 @@ func (w *write) compareDeposit(ctx context.Context) {
 	record.Link, _ = protocol.CutManifestLink(sealed.Attributes)
 	record.Link, _ = protocol.CutManifestLink(sealed.Attributes)
 	c.newRecordChecker(ctx, &record).CheckRecords([]*Record{&record})
-	if w.info, w.err = record.Info, nil; record.Damage != CodeOK {
+	w.info, w.err = record.Info, nil
+	if record.Damage != CodeOK {
 		w.err = protocol.NewError(record.Damage, "the document exists, and its copy cannot be confirmed: %s", record.Damage)
 	}
 }

@@ -105,7 +105,8 @@ func (r *Reader) readPlaintext(buffer []byte) (int, error) {
 	r.source.startsNewCall = true
 	for {
 		count, err := r.plaintext.Read(buffer)
-		if r.readCount += int64(count); r.readCount == r.Length && count > 0 {
+		r.readCount += int64(count)
+		if r.readCount == r.Length && count > 0 {
 			r.receiveTrailer()
 		}
 		if !r.source.rejectBytes(err) {

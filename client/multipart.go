@@ -77,7 +77,8 @@ func (u *Upload) appendParts(ctx context.Context, parts []Part, observer io.Writ
 	for _, part := range parts {
 		u.appended, added.Length = append(u.appended, part.entries...), added.Length+part.Size
 	}
-	if u.appendedSize += added.Length; u.appendedSize > MaxDocumentSize {
+	u.appendedSize += added.Length
+	if u.appendedSize > MaxDocumentSize {
 		return newTooLargeError(u.appendedSize)
 	}
 	reader := newChunkReader(ctx, chunkSource{client: u.chunks.client, document: u.chunks.document, upload: u.chunks.command.Upload}, listSpans(u.appended, added))

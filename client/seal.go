@@ -128,7 +128,8 @@ func (c *Client) sealContents(ctx context.Context, object *sealedObject, attribu
 func (c *Client) sealChunks(ctx context.Context, object *sealedObject, attributes *Attributes, plaintext io.Reader, options *PutOptions) (*sealing.Writer, error) {
 	hasher := c.keys.SelectByID(object.id).NewContentHasher()
 	entries, err := object.upload.storeChunks(ctx, io.TeeReader(plaintext, hasher), options.OnSent)
-	if object.contentDigest = hasher.Finish(attributes); attributes.Size > MaxDocumentSize {
+	object.contentDigest = hasher.Finish(attributes)
+	if attributes.Size > MaxDocumentSize {
 		return nil, newTooLargeError(attributes.Size)
 	}
 	if err != nil {
@@ -167,7 +168,8 @@ func (o *sealedObject) sealHeader(writer *sealing.Writer, attributes Attributes,
 		if kept.name != o.name || kept.fingerprint != attributes.Fingerprint {
 			return protocol.NewError(CodeInvalid, "Evidence is that of another name or other contents")
 		}
-		if attributes.HasEvidence = len(kept.encoded) > 0; attributes.HasEvidence {
+		attributes.HasEvidence = len(kept.encoded) > 0
+		if attributes.HasEvidence {
 			o.evidence = kept.encoded
 		}
 	}

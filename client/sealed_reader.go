@@ -69,7 +69,8 @@ func (r *sealedReader) selectRange(start, end int64) error {
 		return nil
 	}
 	r.closeBody()
-	if r.position, r.end = start, end; start == end {
+	r.position, r.end = start, end
+	if start == end {
 		return nil
 	}
 	return r.openBody()
@@ -165,7 +166,8 @@ func (r *sealedReader) awaitStep() readStep {
 // RequestCopy implements operation.Downloader.
 func (r *sealedReader) RequestCopy(peer PeerID, request *protocol.ReadRequest, done func(*protocol.ReadHeader, error)) operation.Exchange {
 	exchange := r.nextExchange
-	if r.nextExchange = nil; exchange == nil {
+	r.nextExchange = nil
+	if exchange == nil {
 		exchange = newExchangeHandle(r.ctx)
 	}
 	r.steps <- readStep{runExchange: func() {
@@ -173,7 +175,8 @@ func (r *sealedReader) RequestCopy(peer PeerID, request *protocol.ReadRequest, d
 			r.closeBody() // The read may have rejected the reply of the previous exchange.
 		}
 		header, body, err := r.client.requestRead(transport.WithAnnouncement(exchange.ctx, peer, request.Announcement), peer, request)
-		if r.body, r.exchange = body, exchange; err != nil || header.Length == 0 {
+		r.body, r.exchange = body, exchange
+		if err != nil || header.Length == 0 {
 			r.closeBody()
 		}
 		r.client.session.RunEvent(func() {
@@ -210,7 +213,8 @@ func (r *sealedReader) Read(buffer []byte) (int, error) {
 			continue
 		}
 		count, err := r.body.Read(buffer)
-		if r.position += int64(count); r.position == r.end {
+		r.position += int64(count)
+		if r.position == r.end {
 			r.closeBody()
 		} else if err != nil {
 			r.handleBrokenBody(err)

@@ -85,7 +85,8 @@ func (w *write) waitForResult(ctx context.Context) (Info, error) {
 
 // completeInfo makes info describe the version that was stored, which for a repeated key is not this write's object.
 func (w *write) completeInfo(ctx context.Context) {
-	if w.info.Version = w.version; w.isRepeated {
+	w.info.Version = w.version
+	if w.isRepeated {
 		w.info = w.client.describeVersion(ctx, w.info.Name, w.version)
 	}
 }
@@ -123,7 +124,8 @@ func (w *write) resolveOutcome(ctx context.Context) error {
 	if err != nil {
 		return operation.NewUnknownOutcomeError(err)
 	}
-	if w.writeResult = result; GetCode(w.err) == CodeOutcomeUnknown {
+	w.writeResult = result
+	if GetCode(w.err) == CodeOutcomeUnknown {
 		return w.err
 	}
 	w.completeInfo(ctx)

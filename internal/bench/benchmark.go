@@ -122,7 +122,7 @@ func (b *benchmark) openClient(ctx context.Context) (opened *client.Client, clos
 		return nil, nil, err
 	}
 	options := session.Options{CacheDirectory: b.cacheDirectory, Transport: transport.Options{ReusePeriod: b.Scenario.getEmulation().GetReusePeriod()}}
-	connection, err := session.OpenWithOptions(ctx, &user.Membership, options)
+	connection, err := session.Open(ctx, &user.Membership, options)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -130,7 +130,8 @@ func (r *Result) mergeInterval(other *Interval) error {
 		r.Intervals = slices.Insert(r.Intervals, index, Interval{Start: other.Start, Length: other.Length})
 	}
 	interval := &r.Intervals[index]
-	if interval.ShardCount += other.ShardCount; interval.ShardCount > len(r.Shards[PhaseRun]) {
+	interval.ShardCount += other.ShardCount
+	if interval.ShardCount > len(r.Shards[PhaseRun]) {
 		return fmt.Errorf("run phase of a shard is given twice for %s", other.Start.Format(time.RFC3339))
 	}
 	interval.IsWarmup = interval.IsWarmup || other.IsWarmup

@@ -145,7 +145,8 @@ func getPeerLevels(status *protocol.PeerStatus) *Levels {
 	}
 	if copyCount := int64(status.Holder.CopyCount); !status.IsEvacuating {
 		levels.ActivePeerCount, levels.CopyCount, levels.MaxCopyCount = 1, copyCount, copyCount
-		if levels.HeldByteCount = status.Holder.ByteCount; status.Record.Reachability.IsOutboundOnly {
+		levels.HeldByteCount = status.Holder.ByteCount
+		if status.Record.Reachability.IsOutboundOnly {
 			levels.OutboundOnlyByteCount = status.Holder.ByteCount
 		}
 	} else if !status.IsEmpty {

@@ -60,19 +60,6 @@ func (b *benchmark) readObjectsBack(ctx context.Context) error {
 	var refused []readBack
 	var firstRefusals Operations
 	var slots holderSlots
-	attemptRead := func(index int) operationResult {
-		// Reads of 4 KiB use little of a holder's uplink, and a Stat would double their cost.
-		if b.Dataset.Sizes != SizesSmall {
-			floor, _ := b.oracle.getFloor(index)
-			record, err := b.client.StatRecord(ctx, b.Dataset.GetName(index))
-			if err == nil {
-				defer slots.acquireSlot(record.Holder)()
-			} else if verdict := classifyFailure(err); verdict != VerdictWrong || b.oracle.checkAbsence(index, floor) != nil {
-				return operationResult{verdict: verdict, err: err}
-			}
-		}
-		return runOperation(time.Now(), func() (Verdict, error) { return b.readObject(ctx, index) })
-	}
 	concurrency.VisitIndexes(ctx, b.objectCount, b.Concurrency, func(rank int) {
 		index := b.Shard.getIndex(rank)
 		if len(listed) > 0 && listed[b.client.GetObjectID(b.Dataset.GetName(index))] {
@@ -80,7 +67,7 @@ func (b *benchmark) readObjectsBack(ctx context.Context) error {
 		} else if !b.oracle.hasWrites(index) && b.Dataset.drawFraction(index, drawReadBack) >= b.VerifyShare {
 			return
 		}
-		result := attemptRead(index)
+		result := b.attemptReadBack(ctx, &slots, index)
 		if !result.verdict.isRefusal() {
 			b.recordResult(result, &counter)
 			return
@@ -90,6 +77,33 @@ func (b *benchmark) readObjectsBack(ctx context.Context) error {
 		refused = append(refused, readBack{index, result})
 		firstRefusals.addCount(result.verdict, 1)
 	})
+	b.repeatRefusedReadBacks(ctx, &slots, refused)
+	for _, read := range refused {
+		b.recordResult(read.result, &counter)
+	}
+	if b.VerifyListPath != "" {
+		b.ReportProgress("the read-back included %d of the %d listed objects; the others are not of this shard", listedCount.Load(), len(listed))
+	}
+	b.result.ReadBack, b.result.RefusedFirstReadBacks = *counter.takeOperations(), firstRefusals
+	return ctx.Err()
+}
+
+func (b *benchmark) attemptReadBack(ctx context.Context, slots *holderSlots, index int) operationResult {
+	// Reads of 4 KiB use little of a holder's uplink, and a Stat would double their cost.
+	if b.Dataset.Sizes != SizesSmall {
+		floor, _ := b.oracle.getFloor(index)
+		record, err := b.client.StatRecord(ctx, b.Dataset.GetName(index))
+		if err == nil {
+			defer slots.acquireSlot(record.Holder)()
+		} else if verdict := classifyFailure(err); verdict != VerdictWrong || b.oracle.checkAbsence(index, floor) != nil {
+			return operationResult{verdict: verdict, err: err}
+		}
+	}
+	return runOperation(time.Now(), func() (Verdict, error) { return b.readObject(ctx, index) })
+}
+
+// repeatRefusedReadBacks replaces the result of each read in refused by that of its last attempt.
+func (b *benchmark) repeatRefusedReadBacks(ctx context.Context, slots *holderSlots, refused []readBack) {
 	retryContext, cancel := context.WithTimeout(ctx, readBackRetryPeriod)
 	defer cancel()
 	for range maxReadBackAttemptCount - 1 {
@@ -99,18 +113,10 @@ func (b *benchmark) readObjectsBack(ctx context.Context) error {
 		}
 		concurrency.VisitIndexes(retryContext, len(refused), b.Concurrency, func(rank int) {
 			if read := &refused[rank]; read.result.verdict.isRefusal() {
-				read.result = attemptRead(read.index)
+				read.result = b.attemptReadBack(ctx, slots, read.index)
 			}
 		})
 	}
-	for _, read := range refused {
-		b.recordResult(read.result, &counter)
-	}
-	if b.VerifyListPath != "" {
-		b.ReportProgress("the read-back included %d of the %d listed objects; the others are not of this shard", listedCount.Load(), len(listed))
-	}
-	b.result.ReadBack, b.result.RefusedFirstReadBacks = *counter.takeOperations(), firstRefusals
-	return ctx.Err()
 }
 
 // readVerifyList returns the set of objects in the file at VerifyListPath.

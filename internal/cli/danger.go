@@ -52,7 +52,8 @@ func runDanger(ctx context.Context, app *application, options *dangerOptions) er
 		return e.reportClearance(ctx)
 	}
 	e.printMessage("Danger is recorded. This peer accepts nothing new, and sends everything to other peers.")
-	if e.discardsDamaged = options.discardsDamaged; options.waits || options.discardsDamaged {
+	e.discardsDamaged = options.discardsDamaged
+	if options.waits || options.discardsDamaged {
 		return e.waitForCompletion(ctx)
 	}
 	return e.reportStart(ctx)

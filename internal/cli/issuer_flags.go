@@ -32,7 +32,8 @@ func (f *issuerFlags) loadIssuer(app *application) (*admin.Issuer, *profile.Prof
 	if err != nil {
 		return nil, nil, err
 	}
-	if f.profilePath = profilePath; f.authorityPath == "" {
+	f.profilePath = profilePath
+	if f.authorityPath == "" {
 		f.authorityPath = getProfileLayout(profilePath).GetAuthorityPath()
 	}
 	issuer, err := admin.LoadIssuer(operator, f.authorityPath)

@@ -166,7 +166,8 @@ func guardEmptyStore(ctx context.Context, archive *client.Client, name string, r
 func (a *application) openDocument(ctx context.Context, name, path string, options *client.PutOptions) (source io.ReadCloser, checkSource func() error, err error) {
 	newReader := func(file *os.File, status os.FileInfo) *fsutil.SnapshotReader {
 		reader := fsutil.NewSnapshotReader(file, status)
-		if options.ResumeKey = reader.DescribeSource(); options.ResumeKey != "" {
+		options.ResumeKey = reader.DescribeSource()
+		if options.ResumeKey != "" {
 			options.ExpectedSize = reader.Size()
 		}
 		return reader

@@ -78,22 +78,26 @@ A copy that is not served, and not known to be refused, deleted or overwritten, 
 		if *selectsAll {
 			groups = archive.GetArchive().ListGroupIDs()
 		}
-		results, err := archive.RecoverGroups(ctx, groups, options)
-		if err != nil {
-			return err
-		}
-		switch previews, err := previewAwaitedPeers(ctx, archive, results); {
-		case err != nil:
-			return err
-		case *selectsAll:
-			return app.printRecoverySummary(archive, results, previews)
-		case results[0].Err != nil:
-			return describeObstacle(results[0])
-		default:
-			row, err := newGroupRecovery(archive, results[0], previews)
-			return errors.Join(err, app.printObject(row), app.printRecoveryDetails(row), describeObstacle(results[0]))
-		}
+		return runRecoverGroups(ctx, app, archive, groups, options, *selectsAll)
 	})
+}
+
+func runRecoverGroups(ctx context.Context, app *application, archive *admin.Admin, groups []protocol.GroupID, options recovery.Options, selectsAll bool) error {
+	results, err := archive.RecoverGroups(ctx, groups, options)
+	if err != nil {
+		return err
+	}
+	switch previews, err := previewAwaitedPeers(ctx, archive, results); {
+	case err != nil:
+		return err
+	case selectsAll:
+		return app.printRecoverySummary(archive, results, previews)
+	case results[0].Err != nil:
+		return describeObstacle(results[0])
+	default:
+		row, err := newGroupRecovery(archive, results[0], previews)
+		return errors.Join(err, app.printObject(row), app.printRecoveryDetails(row), describeObstacle(results[0]))
+	}
 }
 
 // describeObstacle returns the reason why a group's recovery is unfinished, with the next step, or nil.

@@ -221,7 +221,8 @@ func getRendezvousRecord(table *directory.Table, id protocol.PeerID) *protocol.O
 		}
 		record, _ := table.Peers.GetPeer(candidate)
 		own.Record.Reachability.Relays[len(own.Relays)] = candidate
-		if own.Relays = append(own.Relays, record); len(own.Relays) == protocol.RelayCount {
+		own.Relays = append(own.Relays, record)
+		if len(own.Relays) == protocol.RelayCount {
 			break
 		}
 	}

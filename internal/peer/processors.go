@@ -54,7 +54,8 @@ func (t *processorTuner) recordEvent() {
 	}
 	now := t.clock.GetMonotonicTime()
 	if now-t.windowStart <= burstDuration {
-		if t.busyUntil = now + busyDuration; t.isQuiet {
+		t.busyUntil = now + busyDuration
+		if t.isQuiet {
 			t.isQuiet = false
 			t.setProcessorCount(t.busyCount)
 		}

@@ -112,7 +112,8 @@ func (p *Peer) logEvacuation() {
 	if p.isEvacuationLogged == p.node.IsEvacuating() {
 		return
 	}
-	if p.isEvacuationLogged = !p.isEvacuationLogged; !p.isEvacuationLogged {
+	p.isEvacuationLogged = !p.isEvacuationLogged
+	if !p.isEvacuationLogged {
 		p.logger.Info("evacuation withdrawn")
 		p.evacuationTimer.Stop()
 		return

@@ -328,7 +328,8 @@ func listHoldDurations(history *record) (holdDurations []holdDuration) {
 			}
 			holdDurations = append(holdDurations, holdDuration{period, event.Object, last.Holder, groups[event.Object]})
 		}
-		if previous[event.Object] = event; !isConsecutive || event.Holder != last.Holder {
+		previous[event.Object] = event
+		if !isConsecutive || event.Holder != last.Holder {
 			held[event.Object] = event.CommittedAt
 		}
 	}

@@ -16,7 +16,8 @@ import (
 // arrangeCalls gives the operations one name, and consecutive intervals unless they have their own.
 func arrangeCalls(calls ...operation) []operation {
 	for index := range calls {
-		if calls[index].Name = "name"; calls[index].End == 0 {
+		calls[index].Name = "name"
+		if calls[index].End == 0 {
 			calls[index].interval = interval{time.Duration(10*index + 1), time.Duration(10*index + 5)}
 		}
 	}

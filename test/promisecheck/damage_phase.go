@@ -209,7 +209,8 @@ func (e *experiment) flipCopyBit(ctx context.Context, target diskCopy) error {
 	holder.Kill()
 	copies, err := queryRows[locatedCopy](ctx, e, "inspect", "--data-dir", holder.DataDirectory)
 	for _, found := range copies {
-		if found.Peer = holder.ID; found.diskCopy == target {
+		found.Peer = holder.ID
+		if found.diskCopy == target {
 			e.recordDamage(diskDamage{
 				interval: interval{Start: e.history.getNow()}, damageSpec: damageSpec{damageBitFlip, objectsFile}, Peer: holder.ID, UnreadableCopies: []diskCopy{target},
 			})

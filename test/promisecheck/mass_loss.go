@@ -217,7 +217,8 @@ func (p *massLossPhase) resetCache(w *worker, index int) error {
 		return nil
 	}
 	path := fmt.Sprint(p.oldCachePath, "-", index)
-	if w.drive = p.newCachedDriver(path); index == 1 {
+	w.drive = p.newCachedDriver(path)
+	if index == 1 {
 		return os.RemoveAll(path)
 	}
 	return replaceTree(p.oldCachePath, path)

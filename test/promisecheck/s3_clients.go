@@ -207,7 +207,8 @@ func (c *s3Client) performRandomCall(ctx context.Context) {
 	call := s3Operation{Name: pickElement(c.random, c.names), interval: interval{Start: c.history.getNow()}}
 	call.Kind = pickElement(c.random, []s3Kind{s3Put, s3Put, s3Complete, s3Copy, s3Delete, s3Get, s3Get, s3Get, s3Get, s3Head, s3List})
 	response, isSent := c.sendCall(ctx, &call)
-	if call.End = c.history.getNow(); !isSent {
+	call.End = c.history.getNow()
+	if !isSent {
 		return
 	}
 	call.Outcome, call.Error = classifyResponse(&call, response), strings.TrimSpace(fmt.Sprint(response.status, " ", response.code, " ", response.text))
@@ -299,7 +300,8 @@ func (c *s3Client) inspectSuccess(call *s3Operation, response s3Response) {
 	default:
 		return
 	}
-	if c.etags[call.Name] = response.etag; response.etag != call.Object.getETag() {
+	c.etags[call.Name] = response.etag
+	if response.etag != call.Object.getETag() {
 		call.Outcome, call.Error = outcomeUnclassified, fmt.Sprintf("the ETag is %q, expected %q", response.etag, call.Object.getETag())
 	}
 }

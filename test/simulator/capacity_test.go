@@ -225,7 +225,8 @@ func (c *cluster) fillUnequalQuotas(largeCount int, largeQuota, smallQuota int64
 	var totalQuota int64
 	c.links.isUnlimited = true
 	for index, h := range c.hosts {
-		if h.disk.quota = smallQuota; index < largeCount {
+		h.disk.quota = smallQuota
+		if index < largeCount {
 			h.disk.quota = largeQuota
 		}
 		totalQuota += h.disk.quota

@@ -76,7 +76,8 @@ func (r *readCall) finishRead(err error) {
 	if err != nil {
 		r.body = protocol.Label{}
 	}
-	if r.op.value = getValue(r.body.Digest); outcome != resultRefused {
+	r.op.value = getValue(r.body.Digest)
+	if outcome != resultRefused {
 		r.lastSeen[r.op.object] = versionedValue{r.body.Version, r.op.value}
 	}
 	r.endOperation(r.op, err)

@@ -85,7 +85,8 @@ func (w *derivationWriter) ComputeRanges(ranges []holder.StripeRange, done func(
 func (w *derivationWriter) computeRange(computed holder.StripeRange) holder.RangeResult {
 	job := &w.jobs[computed.JobIndex]
 	w.checkRange(computed)
-	if w.previous = computed; computed.Offset == 0 {
+	w.previous = computed
+	if computed.Offset == 0 {
 		w.wrongSource = protocol.ObjectID{}
 	}
 	hasWrongRow := false

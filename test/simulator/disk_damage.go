@@ -177,7 +177,8 @@ func (d *disk) HasZeroedLabels() bool { return (d.isMarked || d.wasClosed) && le
 
 // RetainUnlabelledSpace implements holder.Store.
 func (d *disk) RetainUnlabelledSpace(isRetained bool) {
-	if d.retainsUnlabelledSpace = isRetained; d.requiresRetention && !isRetained {
+	d.retainsUnlabelledSpace = isRetained
+	if d.requiresRetention && !isRetained {
 		d.host.cluster.failRun("peer %s no longer retains the bytes of a misread label", d.host)
 	}
 }

@@ -54,7 +54,8 @@ func TestCopiesEvacuateOnceTheDiskReadsAgain(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		runPausedScript(t, manyObjectsShape, func(c *cluster) {
 			faulty := c.getHolder(c.objects[0])
-			if faulty.disk.readErrorProbability = 1; isRestarted {
+			faulty.disk.readErrorProbability = 1
+			if isRestarted {
 				faulty.restartPeer()
 			}
 			faulty.setState(protocol.PeerDanger)

@@ -104,7 +104,8 @@ func (i *injector) changeHosts(name string, setFault func(h *host, isActive bool
 
 func failIncomingStreams(i *injector, _ *host) (undo func()) {
 	return i.changeHosts("failing receivers", func(h *host, isActive bool) {
-		if h.failsStreams, h.rejectedSenders = isActive, nil; isActive {
+		h.failsStreams, h.rejectedSenders = isActive, nil
+		if isActive {
 			h.rejectedSenders = map[*host]bool{}
 		}
 	})
@@ -112,7 +113,8 @@ func failIncomingStreams(i *injector, _ *host) (undo func()) {
 
 func fillQuotas(i *injector, _ *host) (undo func()) {
 	return i.changeHosts("full peers", func(h *host, isActive bool) {
-		if h.disk.quota = 0; isActive {
+		h.disk.quota = 0
+		if isActive {
 			h.disk.quota = 1
 		}
 	})

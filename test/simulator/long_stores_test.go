@@ -77,7 +77,8 @@ func TestRefusedStoreReportsTheFailureOfTheOnlyReceiverWithSpace(t *testing.T) {
 		const size = 3_000_000
 		receiver := c.hosts[slices.IndexFunc(c.hosts, func(h *host) bool { return !c.isWitness(h, 0) })]
 		for _, h := range c.hosts {
-			if h.downlink.rate = size / 2; h != receiver {
+			h.downlink.rate = size / 2
+			if h != receiver {
 				h.disk.quota = size
 			}
 		}

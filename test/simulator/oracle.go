@@ -311,7 +311,8 @@ func (o *oracle) recordDurableCopy(h *host, ref protocol.CopyRef) {
 	o.checkDurableCopy(h, ref)
 	key, version := getCopyKey(ref), getVersionKey(ref)
 	o.versionCopies[version] = append(o.versionCopies[version], key)
-	if o.durableCopies[key] = h; h.isUninformed() {
+	o.durableCopies[key] = h
+	if h.isUninformed() {
 		o.lostCopies[key] = true
 	}
 }

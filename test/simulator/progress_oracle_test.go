@@ -146,13 +146,15 @@ func (o *progressOracle) checkCopyCounts(majorities [][][]*host) {
 			if object := o.oracle.objects[key.object]; object != nil && object.exists && object.getCopyKey() == key {
 				continue
 			}
-			if o.spareSince[key] = previous[key]; previous[key] == 0 {
+			o.spareSince[key] = previous[key]
+			if previous[key] == 0 {
 				o.spareSince[key] = now
 			} else if now-previous[key] > protocol.GracePeriod {
 				o.failRun("P3: peer %s has had the spare copy %+v since %s", h, label.GetRef(), previous[key])
 			}
 		}
-		if o.sendDurations[h] = max(o.sendDurations[h], time.Duration(float64(byteCount)/h.uplink.rate*float64(time.Second))); byteCount == 0 {
+		o.sendDurations[h] = max(o.sendDurations[h], time.Duration(float64(byteCount)/h.uplink.rate*float64(time.Second)))
+		if byteCount == 0 {
 			delete(o.sendDurations, h)
 		}
 	}

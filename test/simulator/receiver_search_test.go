@@ -312,7 +312,8 @@ func findHiddenSlowReceiver(t *testing.T, setFault func(h *host, isActive bool))
 func TestSlowReceiverIsChosenIfEveryFastOneRefusesItsStreams(t *testing.T) {
 	t.Parallel()
 	testassert.RequireNoError(t, findHiddenSlowReceiver(t, func(h *host, isActive bool) {
-		if h.failsStreams, h.rejectedSenders = isActive, nil; isActive {
+		h.failsStreams, h.rejectedSenders = isActive, nil
+		if isActive {
 			h.rejectedSenders = map[*host]bool{}
 		}
 	}))

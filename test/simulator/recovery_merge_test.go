@@ -20,7 +20,8 @@ func TestSleepingWitnessSeeds(t *testing.T) {
 
 func drawSleepingWitnessShape(world *simnet.World) shape {
 	size := drawRecoveryShape(world)
-	if size.peerCount = 2*size.witnessCount + 5; world.DrawChance(0.3) {
+	size.peerCount = 2*size.witnessCount + 5
+	if world.DrawChance(0.3) {
 		size.namePadding = protocol.MaxSealedNameSize - 32 // A merge then has a page for every three records.
 	}
 	return size

@@ -268,7 +268,8 @@ func TestComparisonGivesItsLastCandidateTheWholeGracePeriod(t *testing.T) {
 		asked := map[protocol.PeerID]bool{}
 		c.ObserveSend = func(sender *simnet.Process, to protocol.PeerID, _ protocol.Envelope, _ int) {
 			if sender == reader.process && !asked[to] {
-				if asked[to], lastAskedAt = true, c.GetNow(); answering == 0 {
+				asked[to], lastAskedAt = true, c.GetNow()
+				if answering == 0 {
 					answering = to
 				}
 			}

@@ -155,7 +155,8 @@ func (s *revocationScenario) giveUpHosts() {
 		for _, key := range h.disk.listCopyKeys() {
 			s.oracle.lostCopies[key] = true
 		}
-		if h.isGivenUp = true; s.isRevoked {
+		h.isGivenUp = true
+		if s.isRevoked {
 			s.publishOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{h.record.ID}})
 		}
 	}

@@ -48,7 +48,8 @@ func TestStartChecksEndAfterACommonPowerFailure(t *testing.T) {
 				timeout := 2*time.Minute + time.Duration(groupCount)*time.Second
 				for _, h := range c.hosts {
 					h.cutPower()
-					if h.disk.hasGaps, h.disk.lacksChecksum = true, true; isUrgent {
+					h.disk.hasGaps, h.disk.lacksChecksum = true, true
+					if isUrgent {
 						h.disk.quota, h.disk.unlabelledByteCount, timeout = 1<<30, 1<<29, 2*time.Minute
 					}
 					c.Schedule(c.DrawDuration(0, 10*time.Second), h.startPeer)

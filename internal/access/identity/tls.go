@@ -130,7 +130,8 @@ func (r *helloReader) Read(destination []byte) (int, error) {
 		return r.Conn.Read(destination)
 	}
 	count := copy(destination, r.unread)
-	if r.unread = r.unread[count:]; len(r.unread) == 0 {
+	r.unread = r.unread[count:]
+	if len(r.unread) == 0 {
 		r.unread = nil
 	}
 	return count, nil

@@ -146,7 +146,7 @@ func (p *Profile) Save(path string) error {
 	return fsutil.WriteFile(path, text, 0o600)
 }
 
-// GetOrderSigningKey returns the key for directory.SignOrder, or a CodeDenied error if the profile has none.
+// GetOrderSigningKey returns the archive's order key, or a CodeDenied error if the profile has none.
 func (p *Profile) GetOrderSigningKey() (ed25519.PrivateKey, error) {
 	if len(p.OrderSigningKey) == 0 {
 		return nil, protocol.NewError(protocol.CodeDenied, "the profile has no order_signing_key: use the administrator's profile")

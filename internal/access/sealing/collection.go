@@ -90,7 +90,8 @@ func (g GenerationKey) loadKeys() (keys generationKeys, err error) {
 			return keys, fmt.Errorf("private key: %w", err)
 		}
 		// Otherwise this keyring would store versions that nobody can open.
-		if wrapper.publicKey = wrapper.privateKey.PublicKey(); len(g.PublicKey) > 0 && !slices.Equal(wrapper.publicKey.Bytes(), g.PublicKey) {
+		wrapper.publicKey = wrapper.privateKey.PublicKey()
+		if len(g.PublicKey) > 0 && !slices.Equal(wrapper.publicKey.Bytes(), g.PublicKey) {
 			return keys, errors.New("the public key does not belong to the private key")
 		}
 	}

@@ -29,7 +29,8 @@ func (k *Keys) NewContentHasher() *ContentHasher {
 
 // Write implements io.Writer. It fails with ErrTooLarge once the plaintext exceeds MaxLargeDocumentSize.
 func (h *ContentHasher) Write(plaintext []byte) (int, error) {
-	if h.size += int64(len(plaintext)); h.size > protocol.MaxLargeDocumentSize {
+	h.size += int64(len(plaintext))
+	if h.size > protocol.MaxLargeDocumentSize {
 		return 0, ErrTooLarge
 	}
 	h.hasher.addBytes(plaintext)

@@ -21,7 +21,8 @@ type parallelHasher struct {
 
 // addBytes does not retain data.
 func (h *parallelHasher) addBytes(data []byte) {
-	if h.size += int64(len(data)); h.size <= maxSerialSize {
+	h.size += int64(len(data))
+	if h.size <= maxSerialSize {
 		for _, state := range h.hashes {
 			state.Write(data)
 		}
@@ -32,7 +33,8 @@ func (h *parallelHasher) addBytes(data []byte) {
 			h.filling = make([]byte, 0, hashBlockSize)
 		}
 		count := min(len(data), hashBlockSize-len(h.filling))
-		if h.filling, data = append(h.filling, data[:count]...), data[count:]; len(h.filling) == hashBlockSize {
+		h.filling, data = append(h.filling, data[:count]...), data[count:]
+		if len(h.filling) == hashBlockSize {
 			h.startBlock()
 		}
 	}

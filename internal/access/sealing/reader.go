@@ -60,7 +60,8 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	count, err := r.decrypter.Read(buffer[:min(int64(len(buffer)), r.remaining)])
-	if r.remaining -= int64(count); r.remaining > 0 {
+	r.remaining -= int64(count)
+	if r.remaining > 0 {
 		r.err = classifyBodyError(err)
 		return count, r.err
 	}

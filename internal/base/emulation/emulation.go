@@ -1,5 +1,6 @@
 // Package emulation makes the peers of a small local archive pay for each transfer as those of a large one do.
-// Only the scenario sparse of the benchmark turns it on, because it makes an archive slower.
+// It is off by default, because it makes an archive slower. The benchmark's scenario sparse turns it on to measure that cost
+// on one machine. See journal/sparse-transfers.md.
 package emulation
 
 import (

@@ -42,7 +42,8 @@ type Config struct {
 	Parity       admin.Parity // Empty selects admin.ParityOff.
 	// UsesProxy routes all connections through this process, which CutOff, Partition and LimitUplink require.
 	UsesProxy bool
-	// UsesPacketFilter makes CutOff and Partition drop packets instead. It excludes the proxy, and needs PacketFilterCommand.
+	// UsesPacketFilter makes CutOff and Partition drop packets instead, which costs no file descriptor and no relaying. It excludes the proxy.
+	// It is off by default, because it needs nft and PacketFilterCommand. Turn it on to split many peers. See journal/fault-harness.md.
 	UsesPacketFilter bool
 	// Homes, if not nil, puts each peer behind its own router, and makes CutOff, Partition and LimitUplink act on packets.
 	// It excludes the proxy and the packet filter, and needs homenet.EnterPrivateNamespace.

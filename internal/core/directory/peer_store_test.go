@@ -42,7 +42,8 @@ func TestTableAgreesWithMapOfRecords(t *testing.T) {
 	for _, table := range []*Table{table, loaded} {
 		actual, eligibleCount := map[protocol.PeerID]protocol.PeerRecord{}, 0
 		for record := range table.Peers.IterateAllRecords {
-			if actual[record.ID] = record; record.AbsentSince == 0 && table.Peers.IsEligibleIfPresent(&record) {
+			actual[record.ID] = record
+			if record.AbsentSince == 0 && table.Peers.IsEligibleIfPresent(&record) {
 				eligibleCount++
 			}
 		}

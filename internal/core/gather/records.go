@@ -164,7 +164,8 @@ func (g *recordGather) buildResult() *protocol.GatheredRecords {
 	result, documentCounts := &protocol.GatheredRecords{}, make([]int, len(g.directories))
 	page := &result.Page
 	for _, listing := range g.listings {
-		if result.Routes = append(result.Routes, listing.route); listing.route != 0 {
+		result.Routes = append(result.Routes, listing.route)
+		if listing.route != 0 {
 			page.Records = append(page.Records, listing.records...)
 			for _, directory := range listing.directories {
 				documentCounts[directory.index] += int(directory.documentCount)

@@ -68,7 +68,8 @@ func (m *adoptionModel) runStep() {
 	case 3:
 		label.Transfer = protocol.TransferID(m.applied + 1)
 		command := &protocol.PrepareHandoff{Attempt: protocol.Attempt{Number: uint64(label.Transfer)}, Receiver: getReceiver(label.Transfer), Copies: []protocol.CopyRef{ref}}
-		if command.IsRescue = status != current; command.IsRescue {
+		command.IsRescue = status != current
+		if command.IsRescue {
 			command.Labels = []protocol.Label{{Object: ref.Object, Transfer: ref.Transfer, Version: ref.Version, Digest: label.Digest}}
 		}
 		if m.applyCommand(holder, command, fmt.Sprintf("hand off %+v", ref)).(*protocol.Prepared).Codes[0] == protocol.CodeOK {

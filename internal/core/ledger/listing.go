@@ -24,16 +24,7 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 	if query.ListsKept {
 		return l.listQuarantinedPage(query.Start)
 	}
-	page := &protocol.RecordPage{Incomplete: l.recovery.MayLackRecords()}
-	if !page.Incomplete {
-		page.KeptObjectCount = l.recovery.CountUndecidedObjects()
-		for _, dispute := range l.disputes {
-			if l.records.FindObject(dispute.Object) == nil {
-				page.KeptObjectCount++
-			}
-		}
-		page.Incomplete = page.KeptObjectCount > 0
-	}
+	page := l.newRecordPage()
 	directoryIndexes, excluded := map[string]int{}, stripes.NewExclusion(query.ExcludedHolders)
 	size, scanCount := 0, 0
 	for current := range l.iterateCandidates(query) {
@@ -88,6 +79,21 @@ func (l *Ledger) ListRecords(query *protocol.ListRecords) *protocol.RecordPage {
 			record.Name, record.Attributes = nil, nil
 		}
 		page.Records, size = append(page.Records, record), size+record.Msgsize()
+	}
+	return page
+}
+
+// newRecordPage returns an empty page that says whether the listing may lack documents.
+func (l *Ledger) newRecordPage() *protocol.RecordPage {
+	page := &protocol.RecordPage{Incomplete: l.recovery.MayLackRecords()}
+	if !page.Incomplete {
+		page.KeptObjectCount = l.recovery.CountUndecidedObjects()
+		for _, dispute := range l.disputes {
+			if l.records.FindObject(dispute.Object) == nil {
+				page.KeptObjectCount++
+			}
+		}
+		page.Incomplete = page.KeptObjectCount > 0
 	}
 	return page
 }

@@ -48,7 +48,8 @@ func (d *Deletion) isKeyed() bool { return d.Key != protocol.RequestID{} }
 // discardCommand follows the recorded failure of the command. The ledger of an awaited witness
 // may yet replace a refusal with CodeUnrecovered, so the sequence passes one only once an open group has repeated it.
 func (d *Deletion) discardCommand(failure *protocol.Outcome) {
-	if d.command = nil; d.isKeyed() && (failure.Codes[0] != protocol.CodeUnrecovered || failure.IsRepeated) {
+	d.command = nil
+	if d.isKeyed() && (failure.Codes[0] != protocol.CodeUnrecovered || failure.IsRepeated) {
 		d.firstKey, d.Key = cmp.Or(d.firstKey, d.Key), d.Key.DeriveNext()
 		d.keyIndex++
 	}

@@ -104,7 +104,8 @@ func (s *store) beginRequest() {
 	if count < len(remaining) { // An object that fits on no receiver must delay no other.
 		slices.SortStableFunc(remaining, func(left, right *Write) int { return cmp.Compare(left.item.Size, right.item.Size) })
 	}
-	if s.writes, s.laterWrites = remaining[:count], remaining[count:]; count == 0 {
+	s.writes, s.laterWrites = remaining[:count], remaining[count:]
+	if count == 0 {
 		s.endRun()
 		return
 	}
@@ -177,7 +178,8 @@ func (s *store) handlePrepareError(err error) {
 func (s *store) handlePrepared(prepared *protocol.Prepared) {
 	refusals := &protocol.Outcome{Codes: prepared.Codes, EarlierVersions: prepared.EarlierVersions}
 	for index, w := range s.writes {
-		if w.doubtingStore = nil; prepared.Codes[index] == protocol.CodeAlreadyApplied || prepared.Codes[index] == protocol.CodeOutcomeUnknown {
+		w.doubtingStore = nil
+		if prepared.Codes[index] == protocol.CodeAlreadyApplied || prepared.Codes[index] == protocol.CodeOutcomeUnknown {
 			w.recordResult(refusals, index)
 		}
 	}

@@ -64,7 +64,8 @@ func (d *bulkDownloader) queueRead(
 	read := &documentRead{record: record, consume: consume, done: done}
 	d.reader.Get(record, func(reader *client.Reader, err error) {
 		if read.err = err; err == nil {
-			if read.info, read.err = reader.Info, consume(reader); client.GetCode(read.err) == client.CodeSuperseded {
+			read.info, read.err = reader.Info, consume(reader)
+			if client.GetCode(read.err) == client.CodeSuperseded {
 				read.info, read.err = readVersion(ctx, d.archive, record.Name, client.GetOptions{}, consume)
 			}
 		}

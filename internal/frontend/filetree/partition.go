@@ -42,7 +42,8 @@ func newPartitionedPaths(partitionCount int) *partitionedPaths {
 
 func (p *partitionedPaths) addPath(index int, path string) error {
 	target := &p.partitions[index]
-	if target.buffer = append(append(target.buffer, path...), pathTerminator...); len(target.buffer) < extentSize {
+	target.buffer = append(append(target.buffer, path...), pathTerminator...)
+	if len(target.buffer) < extentSize {
 		return nil
 	}
 	if err := p.flushBuffer(target); err != nil {

@@ -86,7 +86,8 @@ func (b *backend) GetObject(ctx context.Context, bucket, key string, byteRange *
 		if object.Contents, err = b.startDownload(current, reader, deadline); err == nil {
 			return object, nil
 		}
-		if current.etag = ""; client.GetCode(err) != client.CodeSuperseded || time.Now().After(deadline) {
+		current.etag = ""
+		if client.GetCode(err) != client.CodeSuperseded || time.Now().After(deadline) {
 			return nil, current.convertError(err)
 		}
 	}

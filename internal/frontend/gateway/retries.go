@@ -152,7 +152,8 @@ func (b *backend) resolveAttempts(ctx context.Context) (info client.Info, isAppl
 		return client.Info{}, false, nil
 	}
 	info, isApplied, err = b.client.ResolvePut(ctx, current.getName(), current.getToken())
-	if current.mayBeApplied = isApplied || err != nil; isApplied {
+	current.mayBeApplied = isApplied || err != nil
+	if isApplied {
 		b.guard.RecordStore(&current.guarded, &info)
 	}
 	return info, isApplied, err

@@ -188,7 +188,7 @@ func (c *catalog) collectRows(ctx context.Context, key listingKey, target *listi
 		}
 		added := newRow(&entry, key)
 		if target.size+added.getMemorySize() > c.maxListingSize {
-			return fmt.Errorf("the names and metadata exceed %s: search in a subfolder, or use 'custody ls'", units.Size(c.maxListingSize))
+			return fmt.Errorf("the names and metadata exceed %s: search in a subdirectory, or use 'custody ls'", units.Size(c.maxListingSize))
 		}
 		c.mutex.Lock()
 		target.rows, target.size = append(target.rows, added), target.size+added.getMemorySize()

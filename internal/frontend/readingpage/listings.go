@@ -15,11 +15,11 @@ import (
 const (
 	pageRowCount = 100
 	maxWordCount = 16
-	// searchReusePeriod lets a series of searches share one listing. A folder is listed anew at each visit.
+	// searchReusePeriod lets a series of searches share one listing. A directory is listed again at each visit.
 	searchReusePeriod = time.Minute
 )
 
-// listingPage is one page of a folder or a search.
+// listingPage is one page of a directory or a search.
 type listingPage struct {
 	Rows        []*row       `json:"rows"`
 	PageIndex   int          `json:"page_index"`
@@ -40,7 +40,7 @@ func (c *catalog) serveListing(response http.ResponseWriter, request *http.Reque
 	key := listingKey{prefix: query.Get("prefix"), isRecursive: query.Has("search")}
 	words := strings.Fields(foldText(query.Get("search")))
 	if key.prefix != "" && (!strings.HasSuffix(key.prefix, "/") || client.ValidateName(key.prefix+"*") != nil) {
-		http.Error(response, fmt.Sprintf("prefix is %q, expected a bucket or a folder with its final slash", key.prefix), http.StatusBadRequest)
+		http.Error(response, fmt.Sprintf("prefix is %q, expected a bucket or a directory with its final slash", key.prefix), http.StatusBadRequest)
 		return
 	}
 	if len(words) > maxWordCount {

@@ -40,11 +40,7 @@ type Loop struct {
 	stopped   chan struct{}
 }
 
-// New returns a running Loop with a new Reactor.
-func New(self protocol.PeerID, network Network, logger *slog.Logger) *Loop {
-	return newLoop(self, network, logger, newRuntimeTimer)
-}
-
+// newLoop returns a running Loop with a new Reactor.
 func newLoop(self protocol.PeerID, network Network, logger *slog.Logger, newTimer func(callback func()) wakeTimer) *Loop {
 	var seed [32]byte
 	cryptorand.Read(seed[:])

@@ -31,7 +31,7 @@ func (n *recordingNetwork) Flush() {
 
 func TestTimersFireAtTheirDeadlines(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		loop := New(1, &recordingNetwork{}, slog.Default())
+		loop := newLoop(1, &recordingNetwork{}, slog.Default(), newRuntimeTimer)
 		var actual []time.Duration
 		record := func() { actual = append(actual, loop.Reactor.GetNow()) }
 		for _, delay := range []time.Duration{time.Minute, 2 * time.Second, time.Hour, 3 * time.Hour} {
@@ -52,7 +52,7 @@ func TestTimersFireAtTheirDeadlines(t *testing.T) {
 func TestEventsAreSerializedAndFlushed(t *testing.T) {
 	const eventCount = 100
 	network := &recordingNetwork{}
-	loop := New(1, network, slog.Default())
+	loop := newLoop(1, network, slog.Default(), newRuntimeTimer)
 	var callers sync.WaitGroup
 	for range eventCount {
 		callers.Go(func() {

@@ -53,14 +53,9 @@ type Session struct {
 	collectionRevision int // That of the table which collections reflects.
 }
 
-// Open connects to the archive of a profile with the default options.
-func Open(ctx context.Context, clientProfile *profile.Profile) (*Session, error) {
-	return OpenWithOptions(ctx, &clientProfile.Membership, Options{Keyrings: clientProfile.ListKeyrings()})
-}
-
-// OpenWithOptions returns once it has compared the views of several contacts, or of peers that an earlier Session
+// Open returns once it has compared the views of several contacts, or of peers that an earlier Session
 // knew. ctx bounds only that. The error has CodeUnreachable, or CodeDenied if the credentials were refused.
-func OpenWithOptions(ctx context.Context, membership *profile.Membership, options Options) (*Session, error) {
+func Open(ctx context.Context, membership *profile.Membership, options Options) (*Session, error) {
 	s, err := Start(membership, options)
 	if err != nil {
 		return nil, err

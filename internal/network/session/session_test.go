@@ -102,7 +102,7 @@ func (a *testArchive) openSession(contacts ...protocol.PeerRecord) (*Session, er
 	for _, record := range contacts {
 		membership.Contacts = append(membership.Contacts, profile.Contact{ID: record.ID, Address: record.Address})
 	}
-	s, err := OpenWithOptions(a.t.Context(), membership, a.options)
+	s, err := Open(a.t.Context(), membership, a.options)
 	if err == nil {
 		a.t.Cleanup(s.Close)
 	}

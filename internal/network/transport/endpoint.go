@@ -36,7 +36,7 @@ type Options struct {
 	// NextPathDelay is the head start of each path to an outbound-only peer, which needs up to five round trips. Default 1.5 s.
 	NextPathDelay time.Duration
 	// ReusePeriod, if not zero, is the idle time after which a transfer or read dials again, as it must in a large archive.
-	// It only adds handshakes, so it is for benchmarks; see journal/sparse-transfers.md.
+	// It is off by default, because it only adds handshakes. Set it to measure their cost with few peers. See journal/sparse-transfers.md.
 	ReusePeriod time.Duration
 	// IgnoresExpiry treats the expired certificates of others as valid. It is only for the process that renews them.
 	IgnoresExpiry bool

@@ -80,14 +80,16 @@ func (p *Pacer) setSocket(next *socket) {
 	if p.socket != nil && p.rate != 0 {
 		p.socket.setMaxPacingRate(0)
 	}
-	if p.socket = next; next == nil {
+	p.socket = next
+	if next == nil {
 		return
 	}
 	delivery, isKnown := next.getDelivery()
 	if isKnown {
 		p.lastDelivery = &Delivery{ByteCount: p.writtenCount}
 	}
-	if p.deliveredBase = delivery.ByteCount - p.writtenCount; p.rate != 0 {
+	p.deliveredBase = delivery.ByteCount - p.writtenCount
+	if p.rate != 0 {
 		p.applyRateLocked()
 	}
 }

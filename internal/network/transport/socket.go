@@ -91,7 +91,8 @@ func (s *socket) Read(destination []byte) (int, error) {
 		}
 	}
 	count := copy(destination, s.unread)
-	if s.unread = s.unread[count:]; len(s.unread) == 0 {
+	s.unread = s.unread[count:]
+	if len(s.unread) == 0 {
 		s.input.releaseBuffer()
 		s.input, s.unread = nil, nil
 	}

@@ -56,7 +56,7 @@ type Admin struct {
 
 // Open connects to the archive of a profile. ctx bounds only the first pull of the directory.
 func Open(ctx context.Context, operator *profile.Profile, options Options) (*Admin, error) {
-	opened, err := session.OpenWithOptions(ctx, &operator.Membership, session.Options{
+	opened, err := session.Open(ctx, &operator.Membership, session.Options{
 		Transport:      transport.Options{MaxOutboundCount: min(getFileLimit()*3/4, maxConnectionCount), IgnoresExpiry: options.IgnoresExpiry},
 		CacheDirectory: options.CacheDirectory,
 		Keyrings:       operator.ListKeyrings(),

@@ -51,13 +51,38 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 	defer cancel()
 	run := &audit{admin: a.copyWithRetriers(ctx), options: options, counts: map[FindingKind]int64{}}
 	groups := slices.DeleteFunc(a.GetArchive().ListGroupIDs(), func(id protocol.GroupID) bool { return !options.Shard.ContainsNumber(uint64(id)) })
+	peers, err := a.probeAuditTargets(ctx, run, groups, absentPeerTimeout)
+	if err != nil {
+		return nil, err
+	}
+	err = concurrency.RunTasks(ctx,
+		func(ctx context.Context) error { return run.checkGroups(ctx, groups) },
+		func(ctx context.Context) error { return run.checkDisks(ctx, peers) })
+	if err == nil {
+		err = run.listKeptCopies(ctx)
+	}
+	if err == nil {
+		err = run.decodeSample(ctx)
+	}
+	if err == nil {
+		run.addKeptFindings()
+		err = concurrency.VisitItems(ctx, run.report.Findings, groupConcurrency, run.addFindingName)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return run.finishReport(), nil
+}
+
+// probeAuditTargets marks the peers and groups that are down in the retriers of run, and returns the peers whose disks its shard audits.
+func (a *Admin) probeAuditTargets(ctx context.Context, run *audit, groups []protocol.GroupID, absentPeerTimeout time.Duration) ([]protocol.PeerID, error) {
 	var peers, probedPeers, absentPeers []protocol.PeerID
 	for _, peer := range a.ListKnownPeers() {
 		if peer.State.IsRetired() {
 			run.admin.peerRetrier.markDown(peer.ID, protocol.NewError(protocol.CodeUnreachable, "peer %s has state %s", peer.ID, peer.State))
 			continue
 		}
-		isInShard := options.Shard.ContainsNumber(uint64(peer.ID))
+		isInShard := run.options.Shard.ContainsNumber(uint64(peer.ID))
 		if isInShard {
 			peers = append(peers, peer.ID)
 		}
@@ -69,7 +94,7 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 	}
 	for _, id := range a.listExpiredPeers() {
 		run.admin.peerRetrier.markDown(id, protocol.NewError(protocol.CodeUnreachable, "the address of peer %s has expired", id))
-		if options.Shard.ContainsNumber(uint64(id)) {
+		if run.options.Shard.ContainsNumber(uint64(id)) {
 			run.unlistedPeers.addElement(id)
 		}
 	}
@@ -97,23 +122,7 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 		run.initiallyDownPeers[id] = a.isRetiredPeer(id)
 	}
 	run.silentPeers = silentPeers.listSorted()
-	err = concurrency.RunTasks(ctx,
-		func(ctx context.Context) error { return run.checkGroups(ctx, groups) },
-		func(ctx context.Context) error { return run.checkDisks(ctx, peers) })
-	if err == nil {
-		err = run.listKeptCopies(ctx)
-	}
-	if err == nil {
-		err = run.decodeSample(ctx)
-	}
-	if err == nil {
-		run.addKeptFindings()
-		err = concurrency.VisitItems(ctx, run.report.Findings, groupConcurrency, run.addFindingName)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return run.finishReport(), nil
+	return peers, nil
 }
 
 // audit is the state of one AuditArchive call.

@@ -185,7 +185,8 @@ func (p *evacuationPoller) addRemainingPeer(progress *Evacuation, id protocol.Pe
 	progress.UnreachablePeerCount++
 	progress.CopyCount += int(p.sweep.loads[id].getDiskCopyCount())
 	p.admin.session.AccessTable(func(table *directory.Table) {
-		if progress.ReplicaCount += table.Routes.GetReplicaCount(id); table.Orders.IsRevoked(id) {
+		progress.ReplicaCount += table.Routes.GetReplicaCount(id)
+		if table.Orders.IsRevoked(id) {
 			progress.RevokedPeers = append(progress.RevokedPeers, id)
 		}
 	})

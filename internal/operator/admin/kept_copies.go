@@ -55,7 +55,8 @@ func (a *Admin) listRecordedCopies(ctx context.Context, group protocol.GroupID, 
 			return nil, err
 		}
 		records = append(records, slices.DeleteFunc(page.Records, func(record protocol.Record) bool { return !isSelected(record.GetHolder()) })...)
-		if query.Start = page.Next; !page.HasMore {
+		query.Start = page.Next
+		if !page.HasMore {
 			return a.DescribeRecords(records)
 		}
 	}

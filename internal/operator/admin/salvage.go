@@ -123,7 +123,8 @@ func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayRepl
 		if time.Since(progressTime) >= salvageStallTimeout {
 			// An emptied peer may have been switched off before its last report.
 			if sweep, err := a.sweepPeerUse(ctx); err == nil && !sweep.totals.IsPartial && sweep.loads[result.ID].getCopyCount() == 0 {
-				if result.LacksFinalReport = !a.mayNeedUnrecordedCopy(sweep); result.LacksFinalReport {
+				result.LacksFinalReport = !a.mayNeedUnrecordedCopy(sweep)
+				if result.LacksFinalReport {
 					return true, nil
 				}
 				obstacle = "is named by no record, but must run to show that it has no copy of a document that is lost, on a faulty disk or in a rebuilt group"

@@ -46,7 +46,8 @@ func TestObjectIsOverdueOnlyWhileRotationIsOn(t *testing.T) {
 	if settings.isOverdue(70*time.Second) || !settings.isOverdue(71*time.Second) {
 		t.Error("with an epoch of 10 s, the longest hold duration before a copy is overdue differs from 70 s")
 	}
-	if settings.Rotation = RotationPaused; settings.isOverdue(time.Hour) {
+	settings.Rotation = RotationPaused
+	if settings.isOverdue(time.Hour) {
 		t.Error("an object is overdue during a pause")
 	}
 }

@@ -275,22 +275,7 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentP
 		case errors.Is(err, errPollPeriodEnded):
 			peer.isUnpolled, peer.Reason = true, a.getPeerRecord(peer.ID).Fault
 		case err == nil:
-			peer = readTable(a, func(table *directory.Table) Peer { return describePeer(table, status.Record) })
-			peer.reportBasis.alertClearCount = peers[index].reportBasis.alertClearCount
-			// A peer that has not received its order is empty only until the next transfer.
-			peer.IsEmpty = status.IsEmpty && (status.IsEvacuating || !peer.State.IsEvacuating())
-			peer.IsReachable, peer.CertificateExpiry = true, status.CertificateExpiry.GetTime()
-			peer.IsAccepting, peer.Reason = status.RefusalReason == protocol.RefusalNone, status.RefusalReason
-			peer.UplinkBitsPerSecond = 8 * cmp.Or(status.Holder.UplinkLimit, status.Holder.UploadRate)
-			peer.reportedReplicaCount = status.Witness.ReplicaCount
-			peer.isUplinkMeasured, peer.availableByteCount = status.Holder.UplinkLimit > 0, status.Holder.AvailableByteCount
-			peer.uptime, peer.sentCount = cmp.Or(status.Time, protocol.NewTimestamp(time.Now())).Sub(status.StartedAt), status.Holder.SentCount
-			peer.deniesOverdue, peer.unreadableCount = a.GetSettings().deniesOverdue(status), int64(status.Holder.UnreadableCount)
-			peer.minOverdueCount = a.GetSettings().countAdmittedOverdue(status, peer.uptime)
-			peer.blockedOverdueCount, peer.reportedCopyCount = a.GetSettings().countBlockedOverdue(status, peer.uptime), int64(status.Holder.CopyCount-status.Holder.ParityCount)
-			if peer.HasReportedDanger && status.StateSince != 0 {
-				peer.DangerSince = status.StateSince.GetTime()
-			}
+			peer = a.describePolledPeer(status, peer.reportBasis.alertClearCount)
 		default:
 			peer.hasExpiredCertificate = identity.IsExpiryError(err, peer.ID)
 			if peer.State == StateActive {
@@ -305,6 +290,27 @@ func (a *Admin) pollPeers(ctx context.Context, peers []Peer, pollPeriod, absentP
 		return nil
 	})
 	return peers, err
+}
+
+// describePolledPeer returns what status says. alertClearCount is that of the directory before the poll.
+func (a *Admin) describePolledPeer(status *protocol.PeerStatus, alertClearCount uint64) Peer {
+	peer := readTable(a, func(table *directory.Table) Peer { return describePeer(table, status.Record) })
+	peer.reportBasis.alertClearCount = alertClearCount
+	// A peer that has not received its order is empty only until the next transfer.
+	peer.IsEmpty = status.IsEmpty && (status.IsEvacuating || !peer.State.IsEvacuating())
+	peer.IsReachable, peer.CertificateExpiry = true, status.CertificateExpiry.GetTime()
+	peer.IsAccepting, peer.Reason = status.RefusalReason == protocol.RefusalNone, status.RefusalReason
+	peer.UplinkBitsPerSecond = 8 * cmp.Or(status.Holder.UplinkLimit, status.Holder.UploadRate)
+	peer.reportedReplicaCount = status.Witness.ReplicaCount
+	peer.isUplinkMeasured, peer.availableByteCount = status.Holder.UplinkLimit > 0, status.Holder.AvailableByteCount
+	peer.uptime, peer.sentCount = cmp.Or(status.Time, protocol.NewTimestamp(time.Now())).Sub(status.StartedAt), status.Holder.SentCount
+	peer.deniesOverdue, peer.unreadableCount = a.GetSettings().deniesOverdue(status), int64(status.Holder.UnreadableCount)
+	peer.minOverdueCount = a.GetSettings().countAdmittedOverdue(status, peer.uptime)
+	peer.blockedOverdueCount, peer.reportedCopyCount = a.GetSettings().countBlockedOverdue(status, peer.uptime), int64(status.Holder.CopyCount-status.Holder.ParityCount)
+	if peer.HasReportedDanger && status.StateSince != 0 {
+		peer.DangerSince = status.StateSince.GetTime()
+	}
+	return peer
 }
 
 func (s *Survey) countPeers() {

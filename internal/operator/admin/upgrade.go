@@ -27,7 +27,9 @@ type Upgrade struct {
 	// ParityShortages says why the parity that starts with FormatVersion would not fit. It is empty if it fits, is off or has started.
 	ParityShortages []string `json:"parity_shortages"`
 
-	// KeepsWitnessCount keeps the groups of five witnesses from growing. An earlier release has not recorded whether 'init' chose that number.
+	// KeepsWitnessCount keeps the groups of five witnesses from growing, which saves the traffic and disk of two replicas each.
+	// It is off by default, because seven witnesses survive three failures. Turn it on if 'init' was given that number on purpose,
+	// which an earlier release has not recorded. See journal/seats.md.
 	KeepsWitnessCount bool `json:"-"`
 
 	requiredPeerCount  int

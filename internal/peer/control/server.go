@@ -118,7 +118,8 @@ func (s *Server) isSocketLinked() bool {
 func (s *Server) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isClosed = true; s.listener == nil {
+	s.isClosed = true
+	if s.listener == nil {
 		return nil
 	}
 	if s.isSocketLinked() && os.Remove(s.getPath()) == nil {

@@ -213,7 +213,8 @@ func (m *Monitor) checkAddresses(ctx context.Context) bool {
 // publishIPv6Finding keeps a peer reachable while its IPv4 observers decide nothing. Its IPv4 address stays, but may be dead.
 func (m *Monitor) publishIPv6Finding(ctx context.Context, self protocol.PeerRecord, ipv6 finding) {
 	next := self.Reachability
-	if next.SecondAddress = ""; ipv6.isReached {
+	next.SecondAddress = ""
+	if ipv6.isReached {
 		next.SecondAddress = ipv6.address.String()
 	} else if !next.IsOutboundOnly {
 		announced := summarizeObservations(m.askObservers(ctx, transport.FamilyIPv6, &protocol.DialBack{DialAddress: self.Address}))
@@ -222,7 +223,8 @@ func (m *Monitor) publishIPv6Finding(ctx context.Context, self protocol.PeerReco
 		} else if announced.isObserved() {
 			m.failureCount++
 		}
-		if next.IsOutboundOnly = announced.isObserved() && m.failureCount >= demotionFailureCount; next.IsOutboundOnly {
+		next.IsOutboundOnly = announced.isObserved() && m.failureCount >= demotionFailureCount
+		if next.IsOutboundOnly {
 			m.demotedCheckCount, m.nextMappingAt = 1, time.Time{}
 		}
 	}

@@ -236,7 +236,8 @@ func (m *Monitor) estimateTime(progress *Progress, peerRate units.Rate, now time
 		// Concurrent handoffs end together, so for long the copies that have left can be a tiny part of what was sent.
 		rate = max(float64(m.peakByteCount-progress.ByteCount), float64(progress.sentByteCount)-float64(m.peakSentByteCount)) / elapsed.Seconds()
 	}
-	if progress.IsRateAssumed = rate == 0; progress.IsRateAssumed {
+	progress.IsRateAssumed = rate == 0
+	if progress.IsRateAssumed {
 		rate = float64(AssumedUploadRate)
 	}
 	progress.RemainingTime = time.Duration(min(float64(progress.ByteCount)/rate, 1e9) * float64(time.Second))

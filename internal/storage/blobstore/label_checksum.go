@@ -72,7 +72,8 @@ func hashCopy(batch batchID, object protocol.ObjectID) uint64 {
 func (c *labelChecksum) loadFile(directory string) {
 	c.path, c.bootHash = filepath.Join(directory, checksumFileName), getBootHash()
 	contents, err := os.ReadFile(c.path)
-	if c.isReplaced = errors.Is(err, fs.ErrNotExist); err == nil && len(contents) == checksumSize {
+	c.isReplaced = errors.Is(err, fs.ErrNotExist)
+	if err == nil && len(contents) == checksumSize {
 		c.saved, c.hasSavedFile = binary.LittleEndian.Uint64(contents), true
 	}
 	checksumFile, checksumErr := os.Stat(c.path)
@@ -110,7 +111,8 @@ func (s *Store) saveChecksum(isClosing bool) error {
 	s.mutex.RLock()
 	checksum, isValid := c.current, s.copyCount > 0 && c.isVerified.Load()
 	s.mutex.RUnlock()
-	if c.isClosed = isClosing; isClosing {
+	c.isClosed = isClosing
+	if isClosing {
 		defer c.closeFile()
 	} else {
 		checksum ^= c.bootHash

@@ -123,7 +123,8 @@ func (d *copyDecoder) readChunk(stored *storedCopy, index, readAheadEnd int64) (
 	if !errors.Is(err, errNotAuthentic) || stored.isKeyChecked {
 		return chunk, err
 	}
-	if stored.isKeyChecked = true; !repairKey(d.objects.device, stored) {
+	stored.isKeyChecked = true
+	if !repairKey(d.objects.device, stored) {
 		return nil, err
 	}
 	if err := d.cipher.setKey(&stored.key); err != nil {

@@ -57,7 +57,8 @@ func scanDirectory(directory string, options ScanOptions) (ScanResult, error) {
 	objectFile, err := openReadOnlyFile(scan.objectPath)
 	if err == nil {
 		defer objectFile.Close()
-		if scan.objects = (objectReaders{objectFile, objectFile.device}); options.VerifyContents {
+		scan.objects = (objectReaders{objectFile, objectFile.device})
+		if options.VerifyContents {
 			_ = fsutil.DropCache(objectFile.File) // The cache may have bytes that the device has lost.
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {

@@ -149,7 +149,8 @@ func (s *Store) removeCopies(handles []copyHandle) (slots, bytes extentSet) {
 		}
 		s.copyCount--
 		s.checksum.current ^= hashCopy(batch.id, handle.object)
-		if batch.copies = slices.Delete(batch.copies, index, index+1); len(batch.copies) == 0 {
+		batch.copies = slices.Delete(batch.copies, index, index+1)
+		if len(batch.copies) == 0 {
 			delete(s.batches, batch.id)
 		}
 	}

@@ -41,6 +41,8 @@ type Config struct {
 	MaxMonthlyTraffic units.Size       `toml:"max_monthly_traffic,omitempty" comment:"The most traffic in a calendar month, up and down together, such as '100 GB', which danger lifts."`
 	ActiveHours       units.DailyHours `toml:"active_hours,omitempty" comment:"The local hours in which the peer runs, such as '22:00-07:00', which danger lifts."`
 
+	// Both features are on by default. A volunteer disables port mapping to leave the router unchanged, and may then be outbound-only
+	// (journal/outbound-only-peers.md), and the page to open no port on loopback (journal/volunteer-page.md).
 	DisablePortMapping bool `toml:"disable_port_mapping" comment:"If true, the peer never asks the router to forward a port with UPnP or NAT-PMP."`
 	DisablePage        bool `toml:"disable_page,omitempty" comment:"If true, the peer does not serve its page on loopback."`
 	// IsStableContact lets profiles and invitations reach the archive after all their contacts have left. It is off by default, because a

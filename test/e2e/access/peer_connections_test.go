@@ -27,7 +27,7 @@ func TestOnlyAPeerWithoutAReplicaEvictsIdleClients(t *testing.T) {
 	options.Transport.IdleTimeout = time.Hour // On a slow machine, the first clients would otherwise close their own connections before the last has opened.
 	for range clientCount {
 		var err error
-		opened, err = session.OpenWithOptions(t.Context(), membership, options)
+		opened, err = session.Open(t.Context(), membership, options)
 		testassert.RequireNoError(t, err)
 		defer opened.Close()
 		countConnections(holder)

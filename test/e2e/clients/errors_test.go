@@ -153,7 +153,8 @@ type cancellingReader struct {
 }
 
 func (r *cancellingReader) Read(buffer []byte) (int, error) {
-	if r.remainingSize -= len(buffer); r.remainingSize <= 0 {
+	r.remainingSize -= len(buffer)
+	if r.remainingSize <= 0 {
 		r.cancel()
 	}
 	clear(buffer)

@@ -21,7 +21,7 @@ import (
 func listWithNewSession(t *testing.T, cluster *testcluster.Cluster, timeout time.Duration, options client.ListOptions) (damages map[string]client.Code, askedCount int, err error) {
 	t.Helper()
 	loaded := testassert.RequireValue(profile.Load(cluster.GetClientProfilePath()))
-	connection := testassert.RequireValue(session.OpenWithOptions(t.Context(), &loaded.Membership, session.Options{CacheDirectory: t.TempDir()}))
+	connection := testassert.RequireValue(session.Open(t.Context(), &loaded.Membership, session.Options{CacheDirectory: t.TempDir()}))
 	defer connection.Close()
 	archive := testassert.RequireValue(client.NewFromSession(connection, loaded.SealingKey, client.Options{Timeout: timeout}))
 	defer archive.Close()

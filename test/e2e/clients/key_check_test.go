@@ -114,7 +114,7 @@ func TestProfileCheckAsksFewGroupsWhileRepliesAreLate(t *testing.T) {
 	cluster := startUnsignedCluster(t, testcluster.Options{GroupCount: 512, UsesProxy: true, Weight: 16})
 	cluster.PutDocuments(testcluster.GenerateDocuments("b", 2000, 10))
 	unchecked := testassert.RequireValue(profile.Load(writeUncheckedProfile(t, cluster.GetClientProfilePath(), func(*profile.Profile) {})))
-	connection := testassert.RequireValue(session.OpenWithOptions(t.Context(), &unchecked.Membership, session.Options{CacheDirectory: t.TempDir()}))
+	connection := testassert.RequireValue(session.Open(t.Context(), &unchecked.Membership, session.Options{CacheDirectory: t.TempDir()}))
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
 	defer cancel()

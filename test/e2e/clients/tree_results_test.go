@@ -336,7 +336,8 @@ type stallingWriter struct {
 }
 
 func (w *stallingWriter) Write(data []byte) (int, error) {
-	if w.lines = append(w.lines, string(data)); len(w.lines) == 2 {
+	w.lines = append(w.lines, string(data))
+	if len(w.lines) == 2 {
 		time.Sleep(w.delay)
 	}
 	return len(data), nil

@@ -115,7 +115,8 @@ func TestVideoPassesUnderRotationAndKills(t *testing.T) {
 		for _, command := range []*exec.Cmd{transfer.upload, transfer.download} {
 			var stderr bytes.Buffer
 			start := time.Now()
-			if command.Stderr = &stderr; command.Run() != nil {
+			command.Stderr = &stderr
+			if command.Run() != nil {
 				t.Fatalf("%v has failed after %s: %s", command.Args, time.Since(start), &stderr)
 			}
 			t.Logf("%s, upload=%t: %s, %.0f MB/s", transfer.name, command == transfer.upload, time.Since(start), float64(*videoSize)/time.Since(start).Seconds()/1e6)

@@ -388,7 +388,8 @@ func TestImportRepairsADocumentWithItsAttributes(t *testing.T) {
 		return nil
 	})
 	actual := testassert.RequireValue(cluster.Client.StatRecord(t.Context(), "bucket/key"))
-	if actual.ModifiedAt = expected.ModifiedAt; actual.Version == expected.Version || !reflect.DeepEqual(actual.Attributes, expected.Attributes) {
+	actual.ModifiedAt = expected.ModifiedAt
+	if actual.Version == expected.Version || !reflect.DeepEqual(actual.Attributes, expected.Attributes) {
 		t.Errorf("the repaired document is %+v, expected a later version of %+v", actual.Info, expected)
 	}
 }

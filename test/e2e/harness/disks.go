@@ -95,7 +95,8 @@ func FillPeer(t *testing.T, cluster *testcluster.Cluster, peer *testcluster.Peer
 			documents := testcluster.GenerateDocuments(fmt.Sprintf("b/%d", len(all)), 1, size)
 			cluster.PutDocuments(documents)
 			name := documents.ListNames()[0]
-			if all[name] = documents[name]; cluster.GetHolder(name) == peer {
+			all[name] = documents[name]
+			if cluster.GetHolder(name) == peer {
 				held[name] = documents[name]
 			}
 			if len(held) == count {

@@ -137,7 +137,8 @@ func FindLargestHolder(cluster *testcluster.Cluster, documents testcluster.Docum
 	byHolder := map[*testcluster.Peer][]string{}
 	for _, name := range documents.ListNames() {
 		holder := cluster.GetHolder(name)
-		if byHolder[holder] = append(byHolder[holder], name); len(byHolder[holder]) > len(names) {
+		byHolder[holder] = append(byHolder[holder], name)
+		if len(byHolder[holder]) > len(names) {
 			largest, names = holder, byHolder[holder]
 		}
 	}

@@ -35,7 +35,8 @@ func replaceContactsByIPv6(t *testing.T, path string, contacts []*testcluster.Pe
 // readInHome runs get with an empty cache. A nil home is that of the test.
 func readInHome(t *testing.T, c *testcluster.Cluster, home *homenet.Home, profilePath, name string) testcluster.Output {
 	command := c.NewCommand("get", name, filepath.Join(t.TempDir(), "document"), "--profile", profilePath, "--json")
-	if command.Env = append(command.Env, "XDG_CACHE_HOME="+t.TempDir()); home != nil {
+	command.Env = append(command.Env, "XDG_CACHE_HOME="+t.TempDir())
+	if home != nil {
 		home.WrapCommand(command.Cmd)
 	}
 	return command.WaitForOutput()

@@ -105,11 +105,11 @@ func TestReaderBrowsesSearchesAndViews(t *testing.T) {
 	putDocument(t, cluster, "letters/new.txt", "new", client.PutOptions{})
 	page.PressByKeyboard("#refresh")
 	waitForRows(page, "1921/", "interview.mp4", "new.txt")
-	visitRoute(page, "folder", "scans/")
+	visitRoute(page, "directory", "scans/")
 	page.PressByKeyboard("#next-page[href]")
 	waitForRows(page, "99")
 
-	visitRoute(page, "folder", "")
+	visitRoute(page, "directory", "")
 	for _, search := range [][]string{{"12345"}, {"CAFÉ 1921", "letters/1921/Cafe\u0301 #1?.png"}, {"author=zoe muller", "letters/1921/june.pdf"}} {
 		page.SubmitForm("#search", search[0])
 		waitForRows(page, search[1:]...)
@@ -126,7 +126,7 @@ func TestReaderBrowsesSearchesAndViews(t *testing.T) {
 	page.PressByKeyboard("#location a:last-of-type")
 	waitForRows(page, "Cafe\u0301 #1?.png", "june.pdf")
 	page.ExpectNoSidewaysScrolling()
-	page.SaveScreenshot("reading-folder-phone")
+	page.SaveScreenshot("reading-directory-phone")
 	page.PressByKeyboard("#rows li:first-child a")
 	page.WaitForExpression(`document.querySelector("#viewer img")?.naturalWidth === 640`)
 	page.ExpectNoSidewaysScrolling()
@@ -185,7 +185,7 @@ func TestDocumentsAndNamesStayTextAndAnIncompleteListingSaysSo(t *testing.T) {
 	page := openReadingPage(t, gateway)
 	const isInert = `!document.documentElement.hasAttribute("ran")`
 
-	visitRoute(page, "folder", "box/")
+	visitRoute(page, "directory", "box/")
 	waitForRows(page, markup+`\u202efdp.exe`, "drawing.svg", "page.html")
 	page.PressByKeyboard("#rows li:first-child a")
 	page.WaitForText("#attributes", markup+markup)
@@ -202,7 +202,7 @@ func TestDocumentsAndNamesStayTextAndAnIncompleteListingSaysSo(t *testing.T) {
 		}
 	}
 
-	visitRoute(page, "folder", "box/")
+	visitRoute(page, "directory", "box/")
 	page.WaitForText("#status", "3 entries.")
 	harness.KillEachPeer(cluster.GetWitnesses(cluster.Client.GetGroup("box/page.html")))
 	page.PressByKeyboard("#refresh")

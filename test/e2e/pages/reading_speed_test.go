@@ -16,7 +16,7 @@ import (
 
 var (
 	readingDocumentCount = flag.Int("reading-documents", 0, "run TestReadingPageAnswersWithinASecond with this many documents, such as 100000")
-	readingFolderSize    = flag.Int("reading-folder-size", 1000, "documents in each folder of that test")
+	readingDirectorySize = flag.Int("reading-directory-size", 1000, "documents in each directory of that test")
 	readingGroupCount    = flag.Int("reading-groups", 64, "witness groups of that test")
 )
 
@@ -39,13 +39,13 @@ func TestReadingPageAnswersWithinASecond(t *testing.T) {
 	if *readingDocumentCount == 0 {
 		t.Skip("pass -reading-documents 100000")
 	}
-	count, folderSize := *readingDocumentCount, *readingFolderSize
-	folderSizeText := humanize.Comma(int64(folderSize))
+	count, directorySize := *readingDocumentCount, *readingDirectorySize
+	directorySizeText := humanize.Comma(int64(directorySize))
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 12, GroupCount: *readingGroupCount, WitnessCount: 5, PausesRotation: true})
 	writer := cluster.Client.NewBulkWriter(t.Context())
 	for index := range count {
 		options := client.PutOptions{Metadata: map[string]string{"author": fmt.Sprintf("Author %d", index%977), "title": fmt.Sprintf("Letter no%dx of the archive", index)}}
-		writer.Put(fmt.Sprintf("letters/box-%d/scan-%06d.pdf", index/folderSize, index), strings.NewReader("contents"), options, func(_ client.Info, err error) {
+		writer.Put(fmt.Sprintf("letters/box-%d/scan-%06d.pdf", index/directorySize, index), strings.NewReader("contents"), options, func(_ client.Info, err error) {
 			if err != nil {
 				t.Error(err)
 			}
@@ -57,11 +57,11 @@ func TestReadingPageAnswersWithinASecond(t *testing.T) {
 		page := openReadingPage(t, gateway)
 		waitForRows(page, "letters/")
 		for _, step := range []struct{ route, expected string }{
-			{"folder=letters/", fmt.Sprint(count/folderSize, " entr")},
-			{"folder=letters/box-0/", folderSizeText + " entries"},
-			{"folder=letters/box-0/&page=9", folderSizeText + " entries"},
+			{"directory=letters/", fmt.Sprint(count/directorySize, " entr")},
+			{"directory=letters/box-0/", directorySizeText + " entries"},
+			{"directory=letters/box-0/&page=9", directorySizeText + " entries"},
 			{"search=no777x", "1 match among"},
-			{"search=box-0/ letter", folderSizeText + " matches"},
+			{"search=box-0/ letter", directorySizeText + " matches"},
 			{"search=scan", "matches among"},
 		} {
 			times := browser.Evaluate[[]float64](page, fmt.Sprintf(measureRoute, step.route))

@@ -46,7 +46,8 @@ func TestPopularDocumentStopsNeitherOtherReadsNorADeparture(t *testing.T) {
 	namesByHolder := map[*testcluster.Peer][]string{}
 	for _, name := range documents.ListNames() {
 		peer := cluster.GetHolder(name)
-		if namesByHolder[peer] = append(namesByHolder[peer], name); len(namesByHolder[peer]) > 1 {
+		namesByHolder[peer] = append(namesByHolder[peer], name)
+		if len(namesByHolder[peer]) > 1 {
 			holder = peer
 		}
 	}

@@ -121,7 +121,7 @@ func openPeerSession(t *testing.T, peer *testcluster.Peer) *session.Session {
 	t.Helper()
 	opened, err := datadir.Open(peer.DataDirectory)
 	testassert.RequireNoError(t, err)
-	connection, err := session.OpenWithOptions(t.Context(), &opened.Invitation.Membership, session.Options{})
+	connection, err := session.Open(t.Context(), &opened.Invitation.Membership, session.Options{})
 	testassert.RequireNoError(t, err)
 	t.Cleanup(connection.Close)
 	return connection

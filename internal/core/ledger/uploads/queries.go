@@ -41,7 +41,8 @@ func (t *Table) DescribeHolder(source *records.Object, holder protocol.PeerID, e
 // GetStatus reads every record of a group that has chunks or was rebuilt.
 func (t *Table) GetStatus() (status protocol.ChunkStatus) {
 	stored, recovery := t.ledger.Records, t.ledger.GetRecovery()
-	if status.Count = int64(stored.GetChunkCount()); status.Count == 0 && recovery == nil {
+	status.Count = int64(stored.GetChunkCount())
+	if status.Count == 0 && recovery == nil {
 		return status
 	}
 	isUnprotected := func(part *records.Object) bool { return !t.ledger.Stripes.SurvivesAnyHolder(part) }

@@ -111,7 +111,8 @@ func (t *Table) addIdleTime(elapsed time.Duration) (expired []protocol.StoredUpl
 		if !stored.WasActive {
 			stored.IdleDuration += elapsed
 		}
-		if stored.WasActive = false; stored.IdleDuration >= stored.IdleTimeout {
+		stored.WasActive = false
+		if stored.IdleDuration >= stored.IdleTimeout {
 			expired = append(expired, *stored)
 		}
 	}

@@ -150,7 +150,8 @@ func (t *failedListingTable) recordLastPage(success lookup, isFirstPage bool) {
 		return
 	}
 	times, _ := t.succeededAt.findValue(success)
-	if times.ended = time.Now(); isFirstPage {
+	times.ended = time.Now()
+	if isFirstPage {
 		times.singlePage = times.ended
 	}
 	t.succeededAt.setValue(success, times, maxLaterLookupCount)

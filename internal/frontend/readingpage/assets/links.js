@@ -1,6 +1,6 @@
 import { createElement } from "./shared/dom.js";
 
-// The fragment holds the route: folder, search and page, or document. The browser's Back button and bookmarks therefore work.
+// The fragment holds the route: directory, search and page, or document. The browser's Back button and bookmarks therefore work.
 export const getRoute = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
 
 export const formatRoute = (route) => `#${new URLSearchParams(route)}`;
@@ -14,10 +14,10 @@ export const createText = (text) => createElement("bdi", {}, showControls(text))
 
 export const createLink = (route, text, className = "") => createElement("a", { href: formatRoute(route), className }, createText(text));
 
-// createBreadcrumbs returns a link to each folder that contains path, and then the rest of path.
+// createBreadcrumbs returns a link to each directory that contains path, and then the rest of path.
 export function createBreadcrumbs(path) {
   const segments = path.split("/");
   const rest = segments.pop();
-  const links = segments.map((segment, index) => createLink({ folder: `${segments.slice(0, index + 1).join("/")}/` }, segment || "(unnamed)"));
-  return [createLink({ folder: "" }, "All"), ...links, ...(rest ? [createElement("span", {}, createText(rest))] : [])];
+  const links = segments.map((segment, index) => createLink({ directory: `${segments.slice(0, index + 1).join("/")}/` }, segment || "(unnamed)"));
+  return [createLink({ directory: "" }, "All"), ...links, ...(rest ? [createElement("span", {}, createText(rest))] : [])];
 }

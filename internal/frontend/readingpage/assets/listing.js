@@ -5,17 +5,17 @@ import { sendRequest } from "./shared/request.js";
 import { getToken } from "./shared/session.js";
 import { showStatus } from "./status.js";
 
-// The pages of one folder or search share a listing, which notBefore identifies.
+// The pages of one directory or search share a listing, which notBefore identifies.
 let current = {};
 
 const requestListing = (parameters) => sendRequest("listing", { parameters, token: getToken() });
 
 // prepareSearch starts the listing that a search will need, while the user types.
-export const prepareSearch = (folder) => requestListing({ prefix: folder, search: "" }).catch(() => {}); // The search reports any error.
+export const prepareSearch = (directory) => requestListing({ prefix: directory, search: "" }).catch(() => {}); // The search reports any error.
 
-function createRow(row, folder) {
-  const label = row.name.slice(folder.length) || row.name;
-  if (row.is_directory) return createElement("li", {}, createLink({ folder: row.name }, label, "directory"));
+function createRow(row, directory) {
+  const label = row.name.slice(directory.length) || row.name;
+  if (row.is_directory) return createElement("li", {}, createLink({ directory: row.name }, label, "directory"));
   return createElement("li", {},
     createLink({ document: row.name }, label),
     createElement("span", {}, formatSize(row.size)),
@@ -49,7 +49,7 @@ function renderPageLink(id, route, page, index) {
 
 function renderPage(route, page) {
   showStatus(...describePage(page, Boolean(route.search)), page.age_seconds);
-  updateChildren(getElement("rows"), page.rows.map((row) => createRow(row, route.folder)));
+  updateChildren(getElement("rows"), page.rows.map((row) => createRow(row, route.directory)));
   getElement("listing").hidden = page.rows.length === 0;
   getElement("pager").hidden = page.page_count < 2;
   setText("page-number", `Page ${formatCount(page.page_index + 1)} of ${formatCount(page.page_count)}`);
@@ -59,11 +59,11 @@ function renderPage(route, page) {
 
 // showListing repeats its request until the listing has ended, or signal is aborted. The gateway delays each early reply.
 export async function showListing(route, signal, isRefresh) {
-  const key = JSON.stringify([route.folder, route.search]);
+  const key = JSON.stringify([route.directory, route.search]);
   if (current.key !== key || route.page === undefined || isRefresh) current = { key };
   for (let isRunning = true; isRunning; ) {
     const page = await requestListing({
-      prefix: route.folder,
+      prefix: route.directory,
       page: route.page ?? 0,
       ...(route.search && { search: route.search }),
       ...(current.notBefore && { not_before: current.notBefore }),

@@ -22,12 +22,12 @@ function clearView() {
 async function showRoute(isRefresh = false) {
   navigation.abort();
   const { signal } = (navigation = new AbortController());
-  const route = { folder: "", ...getRoute() };
+  const route = { directory: "", ...getRoute() };
   const isSignedIn = Boolean(getToken());
   clearView();
   getElement("sign-in").hidden = isSignedIn;
   getElement("sign-out").hidden = document.querySelector("main").hidden = !isSignedIn;
-  getElement("location").replaceChildren(...(isSignedIn ? createBreadcrumbs(route.document ?? route.folder) : []));
+  getElement("location").replaceChildren(...(isSignedIn ? createBreadcrumbs(route.document ?? route.directory) : []));
   getElement("search").hidden = getElement("refresh").hidden = route.document !== undefined;
   getElement("search-text").value = route.search ?? "";
   showStatus("muted", "Loading.");
@@ -82,13 +82,13 @@ signOuts.onmessage = ({ data: message }) => signOut(message);
 getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
   const search = getElement("search-text").value.trim();
-  const fragment = formatRoute({ folder: getRoute().folder ?? "", ...(search && { search }) });
+  const fragment = formatRoute({ directory: getRoute().directory ?? "", ...(search && { search }) });
   if (fragment !== location.hash) history.pushState(null, "", fragment);
   showRoute();
 });
 
 // The first character, and not the focus, starts the listing, because the Tab key also passes through the field.
-getElement("search-text").addEventListener("input", (event) => event.target.value.length === 1 && prepareSearch(getRoute().folder ?? ""));
+getElement("search-text").addEventListener("input", (event) => event.target.value.length === 1 && prepareSearch(getRoute().directory ?? ""));
 getElement("refresh").addEventListener("click", () => showRoute(true));
 addEventListener("hashchange", () => showRoute());
 shareToken(beginSession);
