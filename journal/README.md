@@ -116,6 +116,15 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [One upload limit for all traffic](upload-limit.md)
 - [Reaching the archive after every contact has left](stable-contacts.md)
 
+## Home links
+
+- [The emulated home network](home-network.md)
+- [One scheduler for a home link](bandwidth-scheduler.md), superseded by the next
+- [Paced streams replace the delay-based controller](paced-streams.md)
+- [Placement follows each uplink](capacity-placement.md)
+- [Reads get what rotation leaves](read-admission.md)
+- [The scheduler on 72 machines](seventy-two-machines.md)
+
 ## Security
 
 - [Sealing](sealing.md)
@@ -147,12 +156,6 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Simulator](simulator.md)
 - [What further seeds of the simulator showed](further-simulator-seeds.md)
 - [Fault harness](fault-harness.md)
-- [The emulated home network](home-network.md)
-- [One scheduler for a home link](bandwidth-scheduler.md), superseded by the next
-- [Paced streams replace the delay-based controller](paced-streams.md)
-- [Placement follows each uplink](capacity-placement.md)
-- [Reads get what rotation leaves](read-admission.md)
-- [The scheduler on 72 machines](seventy-two-machines.md)
 - [Independent check of the promises](promise-check.md)
 - [Intermittent test failures](test-stability.md)
 - [Review of the stated limits](stated-limits.md)
@@ -160,6 +163,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A limit that held only for five schedules](lateness-at-high-load.md)
 - [Four unexplained observations](stall-leads.md)
 - [The fleet's fault test on one machine](fleet-on-one-machine.md)
+- [The manual's word limit](manual.md)
 - [Seams in the ledger and in multiraft](ledger-seams.md)
 - [Splitting the holder](holder-components.md)
 - [The simulator's connections](simulated-connections.md)

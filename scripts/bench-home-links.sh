@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the scenarios on emulated home links side by side, and prints one row for each.
-# docs/benchmark.md explains the columns. It needs jq, nft, about 24 cores, 20 GB of disk and 5 minutes.
+# docs/benchmark.md and internal/bench/doc.go explain the columns. It needs jq, nft, about 24 cores, 20 GB of disk and 5 minutes.
 #
 # Usage: scripts/bench-home-links.sh CUSTODY [BENCH_FLAG...]
 #
