@@ -18,6 +18,14 @@ const absenceWarningDivisor = 6
 // absenceThresholds are the values of 'revoke --absent-for' that the status suggests, in descending order. The last exceeds a night.
 var absenceThresholds = [...]time.Duration{30 * 24 * time.Hour, 7 * 24 * time.Hour, 3 * 24 * time.Hour, 24 * time.Hour}
 
+// absenceSpreadPeriod covers the gossip of a report of absence, and the time for which each peer then awaits a refutation.
+const absenceSpreadPeriod = 2 * time.Minute
+
+// isAbsentForAllLeaders reports whether a query need not name the peer as excluded. A recent report is not in effect at every leader.
+func (p *Peer) isAbsentForAllLeaders() bool {
+	return !p.AbsentSince.IsZero() && time.Since(p.AbsentSince) > absenceSpreadPeriod
+}
+
 // absenceCounts describes the unretired peers, including the expired ones.
 type absenceCounts struct {
 	peerCount    int

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,5 +43,17 @@ func TestStatusAsksToRevokeLongAbsentPeers(t *testing.T) {
 		if (finding.Code == "") != (testCase.expectedCommand == "") || !strings.Contains(finding.NextStep, testCase.expectedCommand) {
 			t.Errorf("%s: the finding is %+v, expected the command %q", name, finding, testCase.expectedCommand)
 		}
+	}
+}
+
+func TestQueriesExcludeAPeerWhoseAbsenceMayNotBeInEffect(t *testing.T) {
+	peers := []Peer{
+		{ID: 1, State: StateActive},
+		{ID: 2, State: StateAbsent, AbsentSince: time.Now()},
+		{ID: 3, State: StateAbsent, AbsentSince: time.Now().Add(-2 * absenceSpreadPeriod)},
+		{ID: 4, State: StateActive, IsReachable: true},
+	}
+	if actual, expected := listSilentPeers(peers), []protocol.PeerID{1, 2}; !slices.Equal(actual, expected) {
+		t.Errorf("the excluded peers are %v, expected %v", actual, expected)
 	}
 }

@@ -77,6 +77,7 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 // probeAuditTargets marks the peers and groups that are down in the retriers of run, and returns the peers whose disks its shard audits.
 func (a *Admin) probeAuditTargets(ctx context.Context, run *audit, groups []protocol.GroupID, absentPeerTimeout time.Duration) ([]protocol.PeerID, error) {
 	var peers, probedPeers, absentPeers []protocol.PeerID
+	isRecentlyAbsent := map[protocol.PeerID]bool{}
 	for _, peer := range a.ListKnownPeers() {
 		if peer.State.IsRetired() {
 			run.admin.peerRetrier.markDown(peer.ID, protocol.NewError(protocol.CodeUnreachable, "peer %s has state %s", peer.ID, peer.State))
@@ -87,7 +88,7 @@ func (a *Admin) probeAuditTargets(ctx context.Context, run *audit, groups []prot
 			peers = append(peers, peer.ID)
 		}
 		if !peer.AbsentSince.IsZero() {
-			absentPeers = append(absentPeers, peer.ID)
+			absentPeers, isRecentlyAbsent[peer.ID] = append(absentPeers, peer.ID), !peer.isAbsentForAllLeaders()
 		} else if isInShard {
 			probedPeers = append(probedPeers, peer.ID)
 		}
@@ -110,7 +111,12 @@ func (a *Admin) probeAuditTargets(ctx context.Context, run *audit, groups []prot
 		},
 		func(ctx context.Context) error {
 			newCall := func(peer protocol.PeerID) fanout.Call { return a.newAbsentPeerCall(peer, absentPeerTimeout) }
-			return peerRetrier.probeTargets(ctx, a.session, absentPeers, newCall, peerRetrier.markDown)
+			return peerRetrier.probeTargets(ctx, a.session, absentPeers, newCall, func(peer protocol.PeerID, err error) {
+				if isRecentlyAbsent[peer] {
+					silentPeers.addElement(peer)
+				}
+				peerRetrier.markDown(peer, err)
+			})
 		},
 		func(ctx context.Context) error {
 			return groupRetrier.probeTargets(ctx, a.session, groups, a.newGroupCall, groupRetrier.beginOutage)
@@ -131,7 +137,7 @@ type audit struct {
 	options AuditOptions
 	// initiallyDownPeers has the peers that were down before the first listing, and whether each was retired then.
 	initiallyDownPeers map[protocol.PeerID]bool
-	silentPeers        []protocol.PeerID // Sorted. They failed the first probe, and the directory lists them neither as absent nor as retired.
+	silentPeers        []protocol.PeerID // Sorted. They failed the first probe, and a leader's directory may list them neither as absent nor as retired.
 
 	incompleteGroups concurrentSet[protocol.GroupID]
 	rebuiltGroups    concurrentSet[protocol.GroupID]

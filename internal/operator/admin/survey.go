@@ -106,7 +106,7 @@ func (a *Admin) usesParity() bool {
 // listSilentPeers returns the peers that have not answered a poll, without those that each leader's directory excludes anyway.
 func listSilentPeers(peers []Peer) (ids []protocol.PeerID) {
 	for index := range peers {
-		if peer := &peers[index]; !peer.IsReachable && !peer.isUnpolled && !peer.State.IsRetired() && peer.AbsentSince.IsZero() {
+		if peer := &peers[index]; !peer.IsReachable && !peer.isUnpolled && !peer.State.IsRetired() && !peer.isAbsentForAllLeaders() {
 			ids = append(ids, peer.ID)
 		}
 	}
