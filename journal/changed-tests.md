@@ -481,3 +481,11 @@ No assertion, limit or seed changed. `TestDoctorOfAStoppedPeerAppliesItsStorageL
 | `TestLeaseOfStoppedClocksDoesNotConvinceAnIsolatedClient` | `TestIsolatedClientRejectsTheLeaseOfStoppedClocks` |
 | `TestPeersWithFullDisksDoNotCrowdOutRecruitment` | `TestPeersWithFullDisksDoNotBlockRecruitment` |
 | `TestGeneralShutdownPilesNoSeatsOnTheLastPeers` | `TestGeneralShutdownConcentratesNoSeatsOnTheLastPeers` |
+
+## Chance failures
+
+[test-stability.md](test-stability.md) has the causes.
+
+| Test | Change |
+|---|---|
+| Every caller of `PauseRotation` and `WaitForSingleCopies` | The pause also waits until each answering peer has the order and no handoff. `TestConfirmedOrderSurvivesKillOfEveryPeer` publishes its order directly, as before. |

@@ -78,3 +78,11 @@ A model that wrote none of them judged each change.
 
 `TestKnownIssueSalvageOverloadsItsOnlyReceiver` failed in CI, because the harness killed `salvage` after its 2 minutes. The command moves 16 MB to a receiver with an uplink of 200 kbit/s.
 With about 8 s of setup, eight runs at `0d460566` took 88 to 113 s. Of twelve at `387f756e`, nine took 87 to 125 s and three reached the limit. The salvage has probably become slower, and the test is unchanged.
+
+## `recover --seized` omitted the documents of a sleeping holder
+
+`TestRecoverSeparatesLostDocumentsFromThoseOfSleepingPeers` once got an empty list of waiting documents. The code had two possible causes, and the log could not tell them apart. Both are removed.
+
+- **The product.** The administrator named a silent peer to the leaders only if its own directory had no report of that peer's absence. A leader applies a report 8 s after it arrives, so in between nobody excluded the peer.
+  `status` and `audit` counted its shards in the same window. A peer is now named during the first 2 minutes of its absence too.
+- **The harness.** `PauseRotation` returned when three peers had the order, so a document could move after a test had noted its holder. It now waits until each peer that answers has the order and no handoff.

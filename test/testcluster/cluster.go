@@ -108,7 +108,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	c.StartAllPeers()
 	if options.PausesRotation {
-		c.PauseRotation()
+		c.orderRotation(admin.RotationPaused)
 		c.pushOrdersToAllPeers()
 	}
 	c.Client = c.OpenClient(c.GetClientProfilePath(), client.Options{})
@@ -176,16 +176,4 @@ func (c *Cluster) closeClients() {
 		opened.Close()
 	}
 	c.clients, c.Client = nil, nil
-}
-
-// PauseRotation orders the pause. Handoffs end shortly afterwards; see WaitForSingleCopies.
-func (c *Cluster) PauseRotation() {
-	c.t.Helper()
-	c.runWithTimeout(func(ctx context.Context) error { return c.SetRotation(ctx, admin.RotationPaused) })
-}
-
-// ResumeRotation ends a pause.
-func (c *Cluster) ResumeRotation() {
-	c.t.Helper()
-	c.runWithTimeout(func(ctx context.Context) error { return c.SetRotation(ctx, admin.RotationOn) })
 }

@@ -113,7 +113,7 @@ func (c *Cluster) WaitForHandoffs(count uint64, names ...string) {
 // and the files of all peers hold exactly the recorded copies. Peers in ignored, and their records, are not compared.
 func (c *Cluster) WaitForSingleCopies(objectCount int, ignored ...*Peer) {
 	c.t.Helper()
-	c.PauseRotation()
+	c.PauseRotation(ignored...)
 	c.WaitUntil("the disks hold exactly the recorded copies", func(ctx context.Context) error {
 		transfers, _, err := c.Admin.ListTransfers(ctx)
 		if err != nil {

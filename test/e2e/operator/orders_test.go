@@ -19,7 +19,7 @@ import (
 func TestConfirmedOrderSurvivesKillOfEveryPeer(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
-	cluster.PauseRotation()
+	testassert.RequireNoError(t, cluster.SetRotation(t.Context(), admin.RotationPaused)) // PauseRotation would also push the order to every peer.
 	cluster.PausePeers(cluster.GetPeers()...)
 	savedCount := 0
 	for _, peer := range cluster.GetPeers() {
