@@ -74,10 +74,10 @@ A model that wrote none of them judged each change.
 | 4960b11, 7583007 | The promise checker compares epochs separately after a group's loss, and takes an unconfirmed row of a failed listing as a refusal. | As strict before the loss, which has its own final state. |
 | Several | Shared assertions, shared sleeps, one copy of each recorded value, removed breakpoints that no test armed. | The same checks. |
 
-## A salvage to slow receivers is close to the limit of a command
+## A salvage to slow receivers was close to the limit of a command
 
 `TestKnownIssueSalvageOverloadsItsOnlyReceiver` failed in CI, because the harness killed `salvage` after its 2 minutes. The command moves 16 MB to a receiver with an uplink of 200 kbit/s.
-With about 8 s of setup, eight runs at `0d460566` took 88 to 113 s. Of twelve at `387f756e`, nine took 87 to 125 s and three reached the limit. The salvage has probably become slower, and the test is unchanged.
+With about 8 s of setup, eight runs at `0d460566` took 88 to 113 s. Of twelve at `387f756e`, nine took 87 to 125 s and three reached the limit. [Two faults of the system](bugs/salvage-to-a-limited-receiver-restarts.md) caused half of that time. The test is unchanged.
 
 ## `recover --seized` omitted the documents of a sleeping holder
 

@@ -6,7 +6,8 @@ import (
 	"custody/internal/protocol"
 )
 
-// A relay acknowledges megabytes before it has forwarded them, so only the receiver of a relayed upload knows its progress.
+// A relay acknowledges megabytes before it has forwarded them, and so does a kernel before an upload limit lets its process read them.
+// Only the receiver of such an upload knows its progress.
 const (
 	// The interval between reports starts at minReportInterval, and grows by reportIntervalStep with each.
 	minReportInterval  = 500 * time.Millisecond
@@ -15,10 +16,10 @@ const (
 	maxReportCount = 2048
 )
 
-// EnableProgressReports makes Read send a frameProgress at intervals while bytes arrive, if a relay carries the stream.
+// EnableProgressReports makes Read send a frameProgress at intervals while bytes arrive, if a relay carries the stream or an upload limit applies.
 // The remote side must expect a message next.
 func (s *Stream) EnableProgressReports() {
-	if s.connection.isRelayed() {
+	if s.connection.isRelayed() || s.endpoint.config.Shaper.isLimited() {
 		s.nextReportAt = time.Now().Add(minReportInterval)
 	}
 }

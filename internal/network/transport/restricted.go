@@ -8,7 +8,8 @@ import (
 )
 
 // maxRestrictedCount bounds the inbound connections of one expired or revoked ID, which may be in hostile hands.
-const maxRestrictedCount = 16
+// A salvage needs one for each of bandwidth.MaxTransferCount handoffs, the control connection, and a few that are opening or closing.
+const maxRestrictedCount = 24
 
 // CallRestricted sends one control request to a peer whose certificate may have expired or be revoked, on a
 // connection that carries nothing else. The reply is no evidence about custody. It may be a *protocol.Error; see protocol.CastReply.
