@@ -449,6 +449,13 @@ No assertion, limit or seed changed. `TestDoctorOfAStoppedPeerAppliesItsStorageL
 
 | Former name | Name |
 |---|---|
+| `TestFinishedRecoveryKeepsOnlyTheCopiesThatItCannotJudge` | `TestFinishedRecoveryKeepsOnlyUndecidedCopies` |
+| `TestGatherersListForAClientWhichJudgesEachFaultItself` | `TestGatherersListForAClientWhichClassifiesEachFaultItself` |
+| `TestDiscardErasesUnlabelledBytesThatNoGroupCanJudge` | `TestDiscardErasesUnlabelledBytesThatNoGroupCanClassify` |
+| `TestCheckJudgesHistories` | `TestCheckClassifiesHistories` |
+| `TestLinearizabilityJudgesHistories` | `TestLinearizabilityCheckClassifiesHistories` |
+| `TestEachObjectRotatesAndIsJudgedByItsOwnEpoch` | `TestEachObjectRotatesAndIsOverdueByItsOwnEpoch` |
+| `TestEvacuationMeasuresAnUnknownUplinkToJudgeItsReceiver` | `TestEvacuationMeasuresAnUnknownUplinkToEvaluateItsReceiver` |
 | `TestSweepBlamesExactlyTheSilentTargets` | `TestSweepReportsExactlyTheSilentTargets` |
 | `TestSweepBehindADeadLinkBlamesNoTarget` | `TestSweepBehindADeadLinkReportsNoTarget` |
 | `TestPeerIsNotBlamedForADialThatAStallHasStarved` | `TestPeerIsNotReportedForADialThatAStallHasStarved` |

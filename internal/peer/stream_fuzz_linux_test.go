@@ -49,7 +49,7 @@ func startArchive(t testing.TB) (layout admin.Layout, peers []*peer.Peer) {
 	return layout, peers
 }
 
-func prefixLength(body []byte) []byte {
+func prependLength(body []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...)
 }
 
@@ -89,7 +89,7 @@ func FuzzStreamHandlers(f *testing.F) {
 		&protocol.AttachRelay{}, &protocol.OfferRelayLeg{}, &protocol.Splice{Target: 1}, &protocol.Introduce{Target: 1},
 	} {
 		for _, isPeer := range []bool{false, true} {
-			f.Add(isPeer, protocol.Encode(protocol.Payload{Message: request}), prefixLength([]byte("other")))
+			f.Add(isPeer, protocol.Encode(protocol.Payload{Message: request}), prependLength([]byte("other")))
 		}
 	}
 	layout, peers := startArchive(f)
@@ -103,7 +103,7 @@ func FuzzStreamHandlers(f *testing.F) {
 		true:  testassert.RequireValue(datadir.Open(layout.GetPeerDirectory((holderIndex + 1) % len(peers)))).Identity,
 	}
 	f.Fuzz(func(t *testing.T, isPeer bool, request, following []byte) {
-		input := bytes.ReplaceAll(append(prefixLength(request), following...), objectPlaceholder[:], record.ObjectID[:])
+		input := bytes.ReplaceAll(append(prependLength(request), following...), objectPlaceholder[:], record.ObjectID[:])
 		testassert.RequireNoError(t, sendInput(senders[isPeer], peers[holderIndex].GetRecord(), input))
 		reader := testassert.RequireValue(archive.Get(context.Background(), name, client.GetOptions{}))
 		defer reader.Close()

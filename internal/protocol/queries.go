@@ -186,7 +186,7 @@ type CheckCopies struct {
 	FailedIndexes []int
 }
 
-// TransferOrigin names a command that the group must have applied to judge the copies of Transfer:
+// TransferOrigin names a command that the group must have applied to evaluate the copies of Transfer:
 // the one that prepared it, or a later one at which the holder has seen them recorded.
 type TransferOrigin struct {
 	Transfer TransferID

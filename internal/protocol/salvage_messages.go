@@ -6,7 +6,7 @@ type SalvageReport struct {
 	SentCount uint64 // Copies that were handed off since the peer learned of the order, or restarted.
 	// PendingCount is the number of copies that may still be sent or wiped.
 	PendingCount int
-	// KeptCount is the number of copies and labels that are damaged, or that their groups cannot judge.
+	// KeptCount is the number of copies and labels that are damaged, or that their groups cannot evaluate.
 	KeptCount int
 	// Unrecorded has at most MaxBatchCount of the kept copies, which a recovering group may still adopt.
 	Unrecorded []Label

@@ -7,7 +7,7 @@ import (
 	"custody/client"
 )
 
-func TestCheckJudgesHistories(t *testing.T) {
+func TestCheckClassifiesHistories(t *testing.T) {
 	const name = "bucket/key"
 	for description, test := range map[string]struct {
 		record  func(*Recorder)

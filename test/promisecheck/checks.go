@@ -375,7 +375,7 @@ func checkRotation(history *record) []string {
 	return violations
 }
 
-// checkCoverage fails a run in which the other checks had nothing to judge.
+// checkCoverage fails a run in which the other checks had nothing to evaluate.
 func checkCoverage(history *record) []string {
 	violations, faults := checkReadCoverage(history), sortFaults(history)
 	for _, kind := range []operationKind{kindPut, kindDelete, kindGet, kindStat, kindList} {

@@ -33,7 +33,7 @@ func addPrecondition(version client.Version, call operation) operation {
 	return call
 }
 
-func TestLinearizabilityJudgesHistories(t *testing.T) {
+func TestLinearizabilityCheckClassifiesHistories(t *testing.T) {
 	putA, getA := newCall(kindPut, outcomeOK, "a", 1), newCall(kindGet, outcomeOK, "a", 1)
 	putB, getB := newCall(kindPut, outcomeOK, "b", 2), newCall(kindGet, outcomeOK, "b", 2)
 	unknownB, unknownDelete := newCall(kindPut, outcomeUnknown, "b", 0), newCall(kindDelete, outcomeUnknown, "", 0)
@@ -437,7 +437,7 @@ func TestLostWritesExplainOnlyALastDeleteOrRefusal(t *testing.T) {
 	} {
 		for _, generation := range []uint64{0, 1} {
 			history := &record{Operations: arrangeCalls(testCase.calls...), Loss: groupLoss{LastWrites: interval{20, 40}}, RecoveryRuns: []recoveryRun{{Generation: generation}}}
-			violations, undoneNames := judgeHistories(history)
+			violations, undoneNames := checkHistories(history)
 			if expected := testCase.isExplained && generation > 0; len(violations)+len(undoneNames) != 1 || (len(undoneNames) == 1) != expected {
 				t.Errorf("%s, generation %d: violations are %q and undone names %q, expected explained=%t", name, generation, violations, undoneNames, expected)
 			}

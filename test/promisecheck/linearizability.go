@@ -134,7 +134,7 @@ var registerModel = (&porcupine.NondeterministicModel{
 }).ToModel()
 
 func checkLinearizability(history *record) []string {
-	violations, _ := judgeHistories(history)
+	violations, _ := checkHistories(history)
 	return violations
 }
 
@@ -150,8 +150,8 @@ func searchOrder(calls []*operation) porcupine.CheckResult {
 	return porcupine.CheckOperationsTimeout(registerModel, narrowIntervals(buildSteps(calls, countReads(calls))), searchTimeout)
 }
 
-// judgeHistories returns the violations, and separately the names whose only violation is the known issue of isExplainedByLostWrites.
-func judgeHistories(history *record) (violations, undoneNames []string) {
+// checkHistories returns the violations, and separately the names whose only violation is the known issue of isExplainedByLostWrites.
+func checkHistories(history *record) (violations, undoneNames []string) {
 	callsByName, rebuiltGroups := map[string][]*operation{}, findRebuiltGroups(history)
 	for index := range history.Operations {
 		call := &history.Operations[index]

@@ -64,6 +64,7 @@ func main() {
 	flag.DurationVar(&settings.splitDuration, "split", 80*time.Second, "length of the 60/40 split that precedes the other faults")
 	flag.DurationVar(&settings.epoch, "epoch", 4*time.Second, "epoch of the archive")
 	flag.StringVar(&settings.binary, "binary", "", "custody executable (default: build it)")
+	// testbed.Config.UsesPacketFilter says why this is off by default.
 	flag.BoolVar(&settings.usesPacketFilter, "packet-filter", false,
 		fmt.Sprintf("drop packets in a private network namespace instead of using a proxy; implied above %d peers", maxProxiedPeerCount))
 	var homes homenet.Population

@@ -41,8 +41,8 @@ func (e *experiment) recordOrder(ctx context.Context, order confirmedOrder, peer
 	return errors.Join(err, sendSignal(peers, testbed.ResumeSignal))
 }
 
-// giveOrder runs a command that must succeed, unless isUnconfirmedSetting explains its failure. No fault but a kill may be in progress.
-func (e *experiment) giveOrder(ctx context.Context, hasOrder orderMatcher, arguments ...string) error {
+// issueOrder runs a command that must succeed, unless isUnconfirmedSetting explains its failure. No fault but a kill may be in progress.
+func (e *experiment) issueOrder(ctx context.Context, hasOrder orderMatcher, arguments ...string) error {
 	peers := e.listRunningPeers()
 	if result := e.runCommand(ctx, nil, arguments...); result.exitCode != 0 {
 		if arguments[0] != "settings" || !e.isUnconfirmedSetting(ctx, result) {
@@ -80,7 +80,7 @@ func (e *experiment) listRunningPeers() []*testbed.Peer {
 }
 
 func (e *experiment) setRotation(ctx context.Context, value string) error {
-	return e.giveOrder(ctx, func(saved *directory.Table, _ client.PeerID) bool {
+	return e.issueOrder(ctx, func(saved *directory.Table, _ client.PeerID) bool {
 		return saved.Orders.GetSettings().RotationPaused == (value == "paused")
 	}, "settings", "set", "rotation="+value)
 }
@@ -88,7 +88,7 @@ func (e *experiment) setRotation(ctx context.Context, value string) error {
 // revokeUnusedID revokes an ID that no peer has, as for a lost invitation.
 func (e *experiment) revokeUnusedID(ctx context.Context) error {
 	const id client.PeerID = 1
-	return e.giveOrder(ctx, func(saved *directory.Table, _ client.PeerID) bool { return saved.Orders.IsRevoked(id) }, "revoke", id.String(), "--force")
+	return e.issueOrder(ctx, func(saved *directory.Table, _ client.PeerID) bool { return saved.Orders.IsRevoked(id) }, "revoke", id.String(), "--force")
 }
 
 // raiseAlert records nothing if other faults make the command fail.

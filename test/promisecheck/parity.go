@@ -27,7 +27,7 @@ func (e *experiment) listParityRecords(ctx context.Context) (records []diskCopy,
 }
 
 func (e *experiment) setParity(ctx context.Context, value string) error {
-	return e.giveOrder(ctx, func(saved *directory.Table, _ client.PeerID) bool {
+	return e.issueOrder(ctx, func(saved *directory.Table, _ client.PeerID) bool {
 		return saved.Orders.GetSettings().IsParityOff == (value == "off")
 	}, "settings", "set", "parity="+value, "--force")
 }

@@ -55,7 +55,7 @@ func printSummary(history *record, output io.Writer) {
 		len(history.Events), len(history.Probes), len(history.Evacuations), len(history.LostCopies), len(history.Orders))
 	fmt.Fprintf(output, "%d runs of recover-group, %d rebuilt groups, %d kept copies; group %d had %d superseded copies, survivor: %t\n",
 		len(history.RecoveryRuns), len(findRebuiltGroups(history)), len(history.Discards), history.Loss.Group, history.Loss.SupersededCount, history.Loss.HasSurvivor)
-	_, undoneNames := judgeHistories(history)
+	_, undoneNames := checkHistories(history)
 	fmt.Fprintf(output, "known issue of --accept-lost-writes: %d names are served against a last delete or refusal, and %d deleted ones are refused\n",
 		len(undoneNames), len(history.Loss.UnrecoveredNames))
 	fmt.Fprintf(output, "%d damaged files, %d rescues; %d revoked peers, paused: %t, survivor: %t, %d rebuilt groups\n", len(history.Damages), len(history.Rescues),

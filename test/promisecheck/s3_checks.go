@@ -159,7 +159,7 @@ func checkS3Answers(history *record) []string {
 	return violations
 }
 
-// checkS3Coverage fails a run in which checkS3Answers had nothing to judge.
+// checkS3Coverage fails a run in which checkS3Answers had nothing to evaluate.
 func checkS3Coverage(history *record) []string {
 	var violations violationList
 	for _, kind := range []s3Kind{s3Put, s3Complete, s3Copy, s3Delete, s3Get, s3Head, s3List} {

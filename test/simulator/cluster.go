@@ -9,7 +9,7 @@
 //   - An intact copy is recorded as damaged, if the run failed two reads of it in a row.
 //   - A peer of a superseded generation wipes, streams or reads, if it knows neither of the recovery nor of its revocation.
 //     The clients' history is still checked.
-//   - Any wipe, stream or served copy, if a test of restored witnesses has given a log two histories. That test must judge the result itself.
+//   - Any wipe, stream or served copy, if a test of restored witnesses has given a log two histories. That test must evaluate the result itself.
 //   - A peer other than the holder hands off the recorded version, if the record is damaged or adopted, or its copy is from an aborted handoff.
 //   - A protected version ends in a recovery, if a delete of unknown outcome is open, or --accept-stale left its holder unasked.
 //   - A spare copy remains after the faults, if it may be the last one: it is a kept version, its label was unreadable during

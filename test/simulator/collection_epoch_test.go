@@ -8,7 +8,7 @@ import (
 )
 
 // The collection gets its epoch after the stores, so the first batches have both epochs.
-func TestEachObjectRotatesAndIsJudgedByItsOwnEpoch(t *testing.T) {
+func TestEachObjectRotatesAndIsOverdueByItsOwnEpoch(t *testing.T) {
 	t.Parallel()
 	const slowEpochCount, roundCount = 10, 2
 	size := repairShape
@@ -58,8 +58,8 @@ func TestEachObjectRotatesAndIsJudgedByItsOwnEpoch(t *testing.T) {
 			c.clients[0].deleteObject(id, false, func() {})
 			c.RunFor(time.Second)
 		}
-		victim := c.getHolder(slow[0])
-		victim.process.Pause()
-		c.waitForCondition(5*c.epoch/2, "the holder is marked", func() bool { return c.isMarked(victim) })
+		faultTarget := c.getHolder(slow[0])
+		faultTarget.process.Pause()
+		c.waitForCondition(5*c.epoch/2, "the holder is marked", func() bool { return c.isMarked(faultTarget) })
 	})
 }

@@ -6,57 +6,57 @@ import (
 	"custody/internal/protocol"
 )
 
-func (i *injector) failReads(victim *host) {
-	i.recordEvent("read errors", "peer", victim)
-	victim.disk.readErrorProbability = []float64{0.3, 1}[i.Random.IntN(2)]
-	if i.DrawChance(0.5) && victim.isRunning() { // Labels are read at the start.
-		victim.crashPeer(true)
-		victim.startPeer()
+func (i *injector) failReads(faultTarget *host) {
+	i.recordEvent("read errors", "peer", faultTarget)
+	faultTarget.disk.readErrorProbability = []float64{0.3, 1}[i.Random.IntN(2)]
+	if i.DrawChance(0.5) && faultTarget.isRunning() { // Labels are read at the start.
+		faultTarget.crashPeer(true)
+		faultTarget.startPeer()
 	}
-	i.scheduleUndo(func() { victim.disk.readErrorProbability = 0 })
+	i.scheduleUndo(func() { faultTarget.disk.readErrorProbability = 0 })
 }
 
-func (i *injector) corruptWrites(victim *host) {
+func (i *injector) corruptWrites(faultTarget *host) {
 	if i.DrawChance(0.5) {
-		i.recordEvent("corrupting disk", "peer", victim)
-		victim.disk.corruptionProbability = 0.3
+		i.recordEvent("corrupting disk", "peer", faultTarget)
+		faultTarget.disk.corruptionProbability = 0.3
 	} else {
-		i.recordEvent("bad memory", "peer", victim)
-		victim.disk.rejectionProbability = 0.7
+		i.recordEvent("bad memory", "peer", faultTarget)
+		faultTarget.disk.rejectionProbability = 0.7
 	}
-	i.scheduleUndo(func() { victim.disk.corruptionProbability, victim.disk.rejectionProbability = 0, 0 })
+	i.scheduleUndo(func() { faultTarget.disk.corruptionProbability, faultTarget.disk.rejectionProbability = 0, 0 })
 }
 
-func (i *injector) damageLabels(victim *host) {
+func (i *injector) damageLabels(faultTarget *host) {
 	if i.DrawChance(0.5) {
-		victim.disk.tearsSectors = true
-		i.scheduleUndo(func() { victim.disk.tearsSectors = false })
+		faultTarget.disk.tearsSectors = true
+		i.scheduleUndo(func() { faultTarget.disk.tearsSectors = false })
 		return
 	}
-	i.crashPeer(victim)
-	if keys := victim.disk.listCopyKeys(); len(keys) > 0 {
-		i.recordEvent("damaged label", "peer", victim)
-		victim.disk.damageLabel(keys[i.Random.IntN(len(keys))])
+	i.crashPeer(faultTarget)
+	if keys := faultTarget.disk.listCopyKeys(); len(keys) > 0 {
+		i.recordEvent("damaged label", "peer", faultTarget)
+		faultTarget.disk.damageLabel(keys[i.Random.IntN(len(keys))])
 	}
 }
 
 // damageWitnessLog counts as the loss of a disk, because it retires every replica.
-func (i *injector) damageWitnessLog(victim *host) {
+func (i *injector) damageWitnessLog(faultTarget *host) {
 	if i.keepsDisks || !i.isRepaired(i.diskLoss) {
 		return
 	}
-	i.crashPeer(victim)
-	if count := len(victim.disk.records); count > 0 {
-		i.recordEvent("damaged witness log", "peer", victim)
-		i.diskLoss = i.describeLoss(victim)
-		victim.disk.damageRecordAt(i.Random.IntN(count))
+	i.crashPeer(faultTarget)
+	if count := len(faultTarget.disk.records); count > 0 {
+		i.recordEvent("damaged witness log", "peer", faultTarget)
+		i.diskLoss = i.describeLoss(faultTarget)
+		faultTarget.disk.damageRecordAt(i.Random.IntN(count))
 	}
 }
 
-func (i *injector) fillDisk(victim *host) {
-	i.recordEvent("full disk", "peer", victim)
-	victim.disk.isFull = true
-	i.scheduleUndo(func() { victim.disk.isFull = false })
+func (i *injector) fillDisk(faultTarget *host) {
+	i.recordEvent("full disk", "peer", faultTarget)
+	faultTarget.disk.isFull = true
+	i.scheduleUndo(func() { faultTarget.disk.isFull = false })
 }
 
 // scheduleDamageClearing plays the volunteers who clear their disks' damage, without which a small archive runs out of receivers.

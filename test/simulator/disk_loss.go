@@ -18,41 +18,41 @@ type diskLoss struct {
 	replicas []protocol.ReplicaID
 }
 
-func (i *injector) loseDisk(victim *host) {
+func (i *injector) loseDisk(faultTarget *host) {
 	if i.keepsDisks || !i.isRepaired(i.diskLoss) {
 		return
 	}
 	switch draw := i.Random.IntN(5); {
-	case draw == 0 && !victim.hasFixedAddress:
-		i.recordEvent("destroyed host", "peer", victim)
-		i.diskLoss = i.describeLoss(victim)
-		victim.destroyHost()
+	case draw == 0 && !faultTarget.hasFixedAddress:
+		i.recordEvent("destroyed host", "peer", faultTarget)
+		i.diskLoss = i.describeLoss(faultTarget)
+		faultTarget.destroyHost()
 		i.recordEvent("join", "peer", i.joinPeer())
 	case draw == 1:
-		i.replaceDisk("empty disk", victim, diskImage{})
+		i.replaceDisk("empty disk", faultTarget, diskImage{})
 	default:
-		image := victim.disk.takeImage()
+		image := faultTarget.disk.takeImage()
 		i.Schedule(i.DrawDuration(0, 30*time.Second>>i.Random.IntN(10)), func() {
-			if !i.isStopped && !victim.isDestroyed && i.isRepaired(i.diskLoss) {
-				i.replaceDisk("old disk", victim, image)
+			if !i.isStopped && !faultTarget.isDestroyed && i.isRepaired(i.diskLoss) {
+				i.replaceDisk("old disk", faultTarget, image)
 			}
 		})
 	}
 }
 
-func (i *injector) replaceDisk(name string, victim *host, image diskImage) {
-	i.recordEvent(name, "peer", victim)
-	i.diskLoss = i.describeLoss(victim)
-	i.crashPeer(victim)
-	victim.disk.restoreImage(image)
+func (i *injector) replaceDisk(name string, faultTarget *host, image diskImage) {
+	i.recordEvent(name, "peer", faultTarget)
+	i.diskLoss = i.describeLoss(faultTarget)
+	i.crashPeer(faultTarget)
+	faultTarget.disk.restoreImage(image)
 }
 
 // cutPower only kills the peer in a scenario that destroys disks itself, and decides when a group needs the administrator.
-func (i *injector) cutPower(victim *host) {
+func (i *injector) cutPower(faultTarget *host) {
 	if i.keepsDisks {
-		victim.crashPeer(false)
+		faultTarget.crashPeer(false)
 	} else {
-		victim.cutPower()
+		faultTarget.cutPower()
 	}
 }
 
@@ -95,10 +95,10 @@ func (c *cluster) hasTrustedMajority(group protocol.GroupID) bool {
 	})
 }
 
-func (i *injector) describeLoss(victim *host) *diskLoss {
-	loss := &diskLoss{host: victim}
+func (i *injector) describeLoss(faultTarget *host) *diskLoss {
+	loss := &diskLoss{host: faultTarget}
 	for _, route := range i.listKnownRoutes() {
-		if member, isMember := route.FindPeer(victim.record.ID); isMember {
+		if member, isMember := route.FindPeer(faultTarget.record.ID); isMember {
 			loss.replicas = append(loss.replicas, member.Replica)
 		}
 	}

@@ -50,8 +50,8 @@ func TestLostStoreThatALateHolderReportsIsRefusedUntilARecovery(t *testing.T) {
 	}
 }
 
-// inventLostStore has claimant report a copy of the first object that no group has prepared.
-func (c *cluster) inventLostStore(claimant *host) {
+// reportUnpreparedStore has claimant report a copy of the first object that no group has prepared.
+func (c *cluster) reportUnpreparedStore(claimant *host) {
 	query := &protocol.CheckCopies{Copies: []protocol.CopyRef{{Object: c.objects[0], Transfer: 1 << 30, Version: 1 << 30}}, CommittedIndexes: []int{0}}
 	claimant.process.Run(func() {
 		routing.Call(claimant.node.Router, 0, query, operationTimeout, func(*protocol.CopyStatuses, error) {})
@@ -64,7 +64,7 @@ func TestDisputeOutlastsItsHolderAndTheWitnesses(t *testing.T) {
 	runScript(t, restoreShape, func(c *cluster) {
 		c.assertResult(c.readFirstObject(), resultNotFound)
 		claimant := c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) })[0]
-		c.inventLostStore(claimant)
+		c.reportUnpreparedStore(claimant)
 		claimant.cutPower()
 		for _, witness := range c.listWitnesses() {
 			witness.setState(protocol.PeerDanger)
@@ -96,14 +96,14 @@ func TestInventedDisputeRefusesOnlyAnAbsentNameUntilItsPeerIsRevoked(t *testing.
 		c.setRotationPaused(true)
 		stored := c.assertResult(c.storeFirstObject(), resultOK)
 		claimant := c.listHosts(func(h *host) bool { return h != c.getHolder(c.objects[0]) && !c.isWitness(h, 0) })[0]
-		c.inventLostStore(claimant)
+		c.reportUnpreparedStore(claimant)
 		c.assertDisputeHolders(claimant.record.ID)
 		c.assertFirstObjectIs(stored.value)
 		c.assertResult(c.deleteFirstObject(), resultOK)
 		c.assertResult(c.readFirstObject(), resultRefused)
 		c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{claimant.record.ID}})
 		c.RunFor(10 * time.Second)
-		c.inventLostStore(claimant)
+		c.reportUnpreparedStore(claimant)
 		c.assertResult(c.readFirstObject(), resultNotFound)
 		c.assertDisputeHolders()
 		c.assertFirstObjectIs(c.assertResult(c.storeFirstObject(), resultOK).value)

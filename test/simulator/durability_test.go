@@ -51,9 +51,9 @@ func (c *cluster) runChurn(meanInterval, duration time.Duration, result *churnRe
 		}
 	}
 	for end := c.GetNow() + duration; c.GetNow() < end; {
-		victim := c.drawHolders(1)[0]
-		departedAt[victim] = c.GetNow()
-		c.replacePeer(victim)
+		faultTarget := c.drawHolders(1)[0]
+		departedAt[faultTarget] = c.GetNow()
+		c.replacePeer(faultTarget)
 		c.RunFor(time.Duration(c.Random.ExpFloat64() * float64(meanInterval)))
 	}
 	result.lostCount, result.documentCount = result.lostCount+c.countLostDocuments(), result.documentCount+len(c.objects)

@@ -17,7 +17,7 @@ const (
 // injector injects random faults, and undoes each after a while or when it stops.
 type injector struct {
 	*cluster
-	faults    []func(victim *host)
+	faults    []func(faultTarget *host)
 	undoSteps []func()
 	isStopped bool
 	diskLoss  *diskLoss // The last one, until the groups have replaced its replicas.
@@ -66,13 +66,13 @@ func (i *injector) scheduleFault(meanInterval time.Duration) {
 	})
 }
 
-func (i *injector) injectAfter(delay time.Duration, chooseVictim func() *host) {
+func (i *injector) injectAfter(delay time.Duration, chooseTarget func() *host) {
 	i.Schedule(delay, func() {
 		if i.isStopped {
 			return
 		}
-		if victim := chooseVictim(); !victim.isDestroyed {
-			i.faults[i.Random.IntN(len(i.faults))](victim)
+		if faultTarget := chooseTarget(); !faultTarget.isDestroyed {
+			i.faults[i.Random.IntN(len(i.faults))](faultTarget)
 		}
 	})
 }
@@ -103,22 +103,22 @@ func (i *injector) stopFaults() {
 	i.admitWaitingReplicas()
 }
 
-func (i *injector) crashPeer(victim *host) {
+func (i *injector) crashPeer(faultTarget *host) {
 	if i.DrawChance(0.5) {
-		victim.crashPeer(true)
+		faultTarget.crashPeer(true)
 	} else {
-		i.cutPower(victim)
+		i.cutPower(faultTarget)
 	}
-	if !victim.hasFixedAddress && i.DrawChance(0.2) {
-		i.recordEvent("address change", "peer", victim)
-		victim.changeAddress()
+	if !faultTarget.hasFixedAddress && i.DrawChance(0.2) {
+		i.recordEvent("address change", "peer", faultTarget)
+		faultTarget.changeAddress()
 	}
-	i.scheduleUndo(victim.startPeer)
+	i.scheduleUndo(faultTarget.startPeer)
 }
 
-func (i *injector) crashAllPeers(victim *host) {
+func (i *injector) crashAllPeers(faultTarget *host) {
 	if i.DrawChance(0.8) {
-		i.crashPeer(victim)
+		i.crashPeer(faultTarget)
 		return
 	}
 	i.recordEvent("power failure")
@@ -128,32 +128,32 @@ func (i *injector) crashAllPeers(victim *host) {
 	}
 }
 
-func (i *injector) stopPeer(victim *host) {
-	if victim.isRunning() {
-		i.recordEvent("graceful stop", "peer", victim)
-		victim.stopPeer(func() {
+func (i *injector) stopPeer(faultTarget *host) {
+	if faultTarget.isRunning() {
+		i.recordEvent("graceful stop", "peer", faultTarget)
+		faultTarget.stopPeer(func() {
 			if i.isStopped {
-				victim.startPeer()
+				faultTarget.startPeer()
 			} else {
-				i.scheduleUndo(victim.startPeer)
+				i.scheduleUndo(faultTarget.startPeer)
 			}
 		})
 	}
 }
 
-func (i *injector) pausePeer(victim *host) {
-	if victim.isRunning() {
-		i.recordEvent("pause", "peer", victim)
-		victim.process.Pause()
-		i.scheduleUndo(victim.process.Resume)
+func (i *injector) pausePeer(faultTarget *host) {
+	if faultTarget.isRunning() {
+		i.recordEvent("pause", "peer", faultTarget)
+		faultTarget.process.Pause()
+		i.scheduleUndo(faultTarget.process.Resume)
 	}
 }
 
-// drawSide returns the victim and a random share of the other peers and of the clients.
-func (i *injector) drawSide(victim *host, share float64) map[protocol.PeerID]bool {
+// drawSide returns faultTarget and a random share of the other peers and of the clients.
+func (i *injector) drawSide(faultTarget *host, share float64) map[protocol.PeerID]bool {
 	side := map[protocol.PeerID]bool{}
 	for _, h := range i.hosts {
-		side[h.record.ID] = h == victim || i.DrawChance(share)
+		side[h.record.ID] = h == faultTarget || i.DrawChance(share)
 	}
 	for _, cl := range i.clients {
 		side[cl.process.Caller.ID] = i.DrawChance(max(share, 0.3))
@@ -166,13 +166,17 @@ func (i *injector) addPartition(name string, side map[protocol.PeerID]bool) {
 	i.scheduleUndo(i.addCut(func(from, to protocol.PeerID) bool { return side[from] != side[to] }))
 }
 
-func (i *injector) isolatePeer(victim *host) { i.addPartition("isolation", i.drawSide(victim, 0)) }
+func (i *injector) isolatePeer(faultTarget *host) {
+	i.addPartition("isolation", i.drawSide(faultTarget, 0))
+}
 
-func (i *injector) splitNetwork(victim *host) { i.addPartition("split", i.drawSide(victim, 0.35)) }
+func (i *injector) splitNetwork(faultTarget *host) {
+	i.addPartition("split", i.drawSide(faultTarget, 0.35))
+}
 
 // cutOneWay drops what a few peers send to some others, or what they receive from them.
-func (i *injector) cutOneWay(victim *host) {
-	sources, destinations := i.drawSide(victim, 0.1), i.drawSide(nil, 0.7)
+func (i *injector) cutOneWay(faultTarget *host) {
+	sources, destinations := i.drawSide(faultTarget, 0.1), i.drawSide(nil, 0.7)
 	if i.DrawChance(0.5) {
 		sources, destinations = destinations, sources
 	}
@@ -191,29 +195,29 @@ func (i *injector) degradeNetwork(*host) {
 	i.scheduleUndo(func() { i.Conditions = healthy })
 }
 
-func (i *injector) stepClock(victim *host) {
+func (i *injector) stepClock(faultTarget *host) {
 	limit := 48 * time.Hour >> i.Random.IntN(16)
 	offset := i.DrawDuration(-limit, limit)
-	i.recordEvent("clock step", "peer", victim, "offset", offset)
-	victim.stepClock(offset)
+	i.recordEvent("clock step", "peer", faultTarget, "offset", offset)
+	faultTarget.stepClock(offset)
 }
 
-func (i *injector) degradeDisk(victim *host) {
+func (i *injector) degradeDisk(faultTarget *host) {
 	if i.DrawChance(0.5) {
-		i.recordEvent("failing disk", "peer", victim)
-		victim.disk.isFailing = true
+		i.recordEvent("failing disk", "peer", faultTarget)
+		faultTarget.disk.isFailing = true
 	} else {
-		i.recordEvent("slow disk", "peer", victim)
-		victim.disk.maxWriteTime = 16 * time.Second >> i.Random.IntN(6)
+		i.recordEvent("slow disk", "peer", faultTarget)
+		faultTarget.disk.maxWriteTime = 16 * time.Second >> i.Random.IntN(6)
 	}
-	i.scheduleUndo(func() { victim.disk.isFailing, victim.disk.maxWriteTime = false, defaultWriteTime })
+	i.scheduleUndo(func() { faultTarget.disk.isFailing, faultTarget.disk.maxWriteTime = false, defaultWriteTime })
 }
 
-func (i *injector) corruptCopy(victim *host) {
-	if keys := victim.disk.listCopyKeys(); len(keys) > 0 && i.DrawChance(0.3) {
+func (i *injector) corruptCopy(faultTarget *host) {
+	if keys := faultTarget.disk.listCopyKeys(); len(keys) > 0 && i.DrawChance(0.3) {
 		key := keys[i.Random.IntN(len(keys))]
-		i.recordEvent("corrupt copy", "peer", victim, "object", key.object, "transfer", key.transfer)
-		victim.disk.corruptCopy(key)
+		i.recordEvent("corrupt copy", "peer", faultTarget, "object", key.object, "transfer", key.transfer)
+		faultTarget.disk.corruptCopy(key)
 	}
 }
 
@@ -223,23 +227,23 @@ func (i *injector) addPeer(*host) {
 	}
 }
 
-func (i *injector) reportDanger(victim *host) {
-	if victim.record.State != protocol.PeerActive {
+func (i *injector) reportDanger(faultTarget *host) {
+	if faultTarget.record.State != protocol.PeerActive {
 		return
 	}
-	i.recordEvent("danger", "peer", victim)
-	victim.setState(protocol.PeerDanger)
+	i.recordEvent("danger", "peer", faultTarget)
+	faultTarget.setState(protocol.PeerDanger)
 	// One peer stays in danger to the end, and must then have an empty disk.
-	if slices.ContainsFunc(i.hosts, func(h *host) bool { return h != victim && h.record.State != protocol.PeerActive }) {
-		i.scheduleUndo(func() { victim.setState(protocol.PeerActive) })
+	if slices.ContainsFunc(i.hosts, func(h *host) bool { return h != faultTarget && h.record.State != protocol.PeerActive }) {
+		i.scheduleUndo(func() { faultTarget.setState(protocol.PeerActive) })
 	}
 }
 
-func (i *injector) alertDomain(victim *host) {
-	i.recordEvent("alert", "domain", victim.record.Domain)
-	i.issueOrder(protocol.Order{Kind: protocol.OrderAlert, Domain: victim.record.Domain})
+func (i *injector) alertDomain(faultTarget *host) {
+	i.recordEvent("alert", "domain", faultTarget.record.Domain)
+	i.issueOrder(protocol.Order{Kind: protocol.OrderAlert, Domain: faultTarget.record.Domain})
 	i.scheduleUndo(func() {
 		// The order spreads once that host runs.
-		i.listHosts(func(h *host) bool { return !h.isDestroyed })[0].saveOrder(i.signOrder(protocol.Order{Kind: protocol.OrderClearAlert, Domain: victim.record.Domain}))
+		i.listHosts(func(h *host) bool { return !h.isDestroyed })[0].saveOrder(i.signOrder(protocol.Order{Kind: protocol.OrderClearAlert, Domain: faultTarget.record.Domain}))
 	})
 }

@@ -52,7 +52,7 @@ func TestDangerLeavesASlowReceiverOfAPacedHandoff(t *testing.T) {
 	})
 }
 
-func TestEvacuationMeasuresAnUnknownUplinkToJudgeItsReceiver(t *testing.T) {
+func TestEvacuationMeasuresAnUnknownUplinkToEvaluateItsReceiver(t *testing.T) {
 	t.Parallel()
 	const documentSize = 128 << 20
 	runScript(t, createEpochShape(time.Hour), func(c *cluster) {

@@ -16,7 +16,7 @@ func TestNoPeerReportsDamageInTheNameOfARevokedOne(t *testing.T) {
 		others := c.listHosts(func(h *host) bool { return h != holder && !c.isWitness(h, 0) })
 		s := &revocationScenario{recoveryScenario: recoveryScenario{injector: &injector{cluster: c}}, absent: []*host{holder}, isRevoked: true}
 		holder.crashPeer(false)
-		s.giveUpHosts()
+		s.abandonHosts()
 		s.publishOrder(protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{holder.record.ID, others[1].record.ID}})
 		c.RunFor(5 * time.Second)
 		request := &protocol.GroupRequest{

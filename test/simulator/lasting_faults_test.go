@@ -9,7 +9,7 @@ import (
 )
 
 // lastingFault starts a fault that only the returned function ends.
-type lastingFault func(i *injector, victim *host) (undo func())
+type lastingFault func(i *injector, faultTarget *host) (undo func())
 
 var lastingFaults = []lastingFault{
 	cutRandomLinks, splitAroundPeer, failIncomingStreams, fillQuotas, slowDownDisk, slowDownUplink, startDanger, stopProcess,
@@ -43,7 +43,7 @@ func runLastingFaults(c *cluster) {
 		var undoSteps []func()
 		for range 1 + c.Random.IntN(4) {
 			progress.runChecks(c.DrawDuration(0, c.epoch))
-			undoSteps = append(undoSteps, lastingFaults[c.Random.IntN(len(lastingFaults))](faults, c.drawVictim()))
+			undoSteps = append(undoSteps, lastingFaults[c.Random.IntN(len(lastingFaults))](faults, c.drawFaultTarget()))
 			progress.changedAt = c.GetNow()
 		}
 		progress.runChecks(c.epoch + 2*protocol.GracePeriod)
@@ -57,8 +57,8 @@ func runLastingFaults(c *cluster) {
 	c.checkConvergence()
 }
 
-// drawVictim prefers holders.
-func (c *cluster) drawVictim() *host {
+// drawFaultTarget prefers holders.
+func (c *cluster) drawFaultTarget() *host {
 	if c.DrawChance(0.5) {
 		return c.getHolder(c.objects[c.Random.IntN(len(c.objects))])
 	}
@@ -80,23 +80,23 @@ func cutRandomLinks(i *injector, _ *host) (undo func()) {
 	})
 }
 
-// splitAroundPeer leaves the victim connected to both sides.
-func splitAroundPeer(i *injector, victim *host) (undo func()) {
-	side, id := i.drawSide(victim, 0.5), victim.record.ID
-	i.recordEvent("partial split", "side", side, "peer", victim)
+// splitAroundPeer leaves faultTarget connected to both sides.
+func splitAroundPeer(i *injector, faultTarget *host) (undo func()) {
+	side, id := i.drawSide(faultTarget, 0.5), faultTarget.record.ID
+	i.recordEvent("partial split", "side", side, "peer", faultTarget)
 	return i.addCut(func(from, to protocol.PeerID) bool { return from != id && to != id && side[from] != side[to] })
 }
 
 // changeHosts calls setFault with true for a random share of the hosts.
 func (i *injector) changeHosts(name string, setFault func(h *host, isActive bool)) (undo func()) {
 	side := i.drawSide(nil, []float64{0.2, 0.5, 0.8}[i.Random.IntN(3)])
-	victims := i.listHosts(func(h *host) bool { return side[h.record.ID] })
-	i.recordEvent(name, "peers", victims)
-	for _, h := range victims {
+	faultTargets := i.listHosts(func(h *host) bool { return side[h.record.ID] })
+	i.recordEvent(name, "peers", faultTargets)
+	for _, h := range faultTargets {
 		setFault(h, true)
 	}
 	return func() {
-		for _, h := range victims {
+		for _, h := range faultTargets {
 			setFault(h, false)
 		}
 	}
@@ -120,25 +120,25 @@ func fillQuotas(i *injector, _ *host) (undo func()) {
 	})
 }
 
-func slowDownDisk(i *injector, victim *host) (undo func()) {
-	victim.disk.maxWriteTime = 4 * time.Second >> i.Random.IntN(4)
-	i.recordEvent("slow disk", "peer", victim, "max_write_time", victim.disk.maxWriteTime)
-	return func() { victim.disk.maxWriteTime = defaultWriteTime }
+func slowDownDisk(i *injector, faultTarget *host) (undo func()) {
+	faultTarget.disk.maxWriteTime = 4 * time.Second >> i.Random.IntN(4)
+	i.recordEvent("slow disk", "peer", faultTarget, "max_write_time", faultTarget.disk.maxWriteTime)
+	return func() { faultTarget.disk.maxWriteTime = defaultWriteTime }
 }
 
-func slowDownUplink(i *injector, victim *host) (undo func()) {
-	victim.uplink.rate = float64(int(4e6) / 8 >> i.Random.IntN(5))
-	i.recordEvent("slow uplink", "peer", victim, "rate", victim.uplink.rate)
-	return func() { victim.uplink.rate = defaultLinkRate }
+func slowDownUplink(i *injector, faultTarget *host) (undo func()) {
+	faultTarget.uplink.rate = float64(int(4e6) / 8 >> i.Random.IntN(5))
+	i.recordEvent("slow uplink", "peer", faultTarget, "rate", faultTarget.uplink.rate)
+	return func() { faultTarget.uplink.rate = defaultLinkRate }
 }
 
-func startDanger(i *injector, victim *host) (undo func()) {
-	i.recordEvent("danger", "peer", victim)
-	victim.setState(protocol.PeerDanger)
-	return func() { victim.setState(protocol.PeerActive) }
+func startDanger(i *injector, faultTarget *host) (undo func()) {
+	i.recordEvent("danger", "peer", faultTarget)
+	faultTarget.setState(protocol.PeerDanger)
+	return func() { faultTarget.setState(protocol.PeerActive) }
 }
 
-func stopProcess(i *injector, victim *host) (undo func()) {
-	victim.crashPeer(i.DrawChance(0.5))
-	return victim.startPeer
+func stopProcess(i *injector, faultTarget *host) (undo func()) {
+	faultTarget.crashPeer(i.DrawChance(0.5))
+	return faultTarget.startPeer
 }

@@ -75,37 +75,37 @@ func (h *host) addVanishedPeers(count int) {
 	}
 }
 
-func (i *injector) addVanishedPeers(victim *host) {
+func (i *injector) addVanishedPeers(faultTarget *host) {
 	// A recovery would wait for their revocation.
 	if !i.keepsDisks && i.counts["vanished peers"] == 0 {
-		i.recordEvent("vanished peers", "peer", victim)
-		victim.addVanishedPeers(1 + i.Random.IntN(2*i.peerCount))
+		i.recordEvent("vanished peers", "peer", faultTarget)
+		faultTarget.addVanishedPeers(1 + i.Random.IntN(2*i.peerCount))
 	}
 }
 
 // switchOffPeer lasts until the injector stops, which is usually long enough for the others to find the peer absent.
-func (i *injector) switchOffPeer(victim *host) {
+func (i *injector) switchOffPeer(faultTarget *host) {
 	if i.DrawChance(0.3) {
-		i.recordEvent("long absence", "peer", victim)
-		victim.crashPeer(false)
+		i.recordEvent("long absence", "peer", faultTarget)
+		faultTarget.crashPeer(false)
 	}
 }
 
-func (i *injector) hangDisk(victim *host) {
-	i.recordEvent("hung disk", "peer", victim)
-	victim.disk.isHung = true
-	i.scheduleUndo(func() { victim.disk.isHung = false })
+func (i *injector) hangDisk(faultTarget *host) {
+	i.recordEvent("hung disk", "peer", faultTarget)
+	faultTarget.disk.isHung = true
+	i.scheduleUndo(func() { faultTarget.disk.isHung = false })
 }
 
-func (i *injector) remountReadOnly(victim *host) {
-	i.recordEvent("read-only disk", "peer", victim)
-	victim.disk.isReadOnly = true
-	i.scheduleUndo(func() { victim.disk.isReadOnly = false })
+func (i *injector) remountReadOnly(faultTarget *host) {
+	i.recordEvent("read-only disk", "peer", faultTarget)
+	faultTarget.disk.isReadOnly = true
+	i.scheduleUndo(func() { faultTarget.disk.isReadOnly = false })
 }
 
-func (i *injector) blockDialling(victim *host) {
-	i.recordEvent("blocked dialling", "peer", victim)
-	i.scheduleUndo(victim.blockDialling())
+func (i *injector) blockDialling(faultTarget *host) {
+	i.recordEvent("blocked dialling", "peer", faultTarget)
+	i.scheduleUndo(faultTarget.blockDialling())
 }
 
 func (h *host) listRelays() []protocol.PeerID {

@@ -52,37 +52,37 @@ func (m misreadCase) runScript(c *cluster) {
 	c.loadObjects(smallObjectSize)
 	c.RunFor(2 * time.Second)
 	c.waitForTrustedReplicas()
-	victim, keys := c.getHolder(c.objects[0]), []copyKey{c.oracle.objects[c.objects[0]].getCopyKey()}
-	victim.crashPeer(false)
+	faultTarget, keys := c.getHolder(c.objects[0]), []copyKey{c.oracle.objects[c.objects[0]].getCopyKey()}
+	faultTarget.crashPeer(false)
 	if m.fault == "unreadable" {
-		victim.disk.unreadableLabels = keys
+		faultTarget.disk.unreadableLabels = keys
 	} else {
-		victim.disk.zeroedLabels, victim.disk.readsStalePage, victim.disk.requiresRetention = keys, m.fault == "stale", true
+		faultTarget.disk.zeroedLabels, faultTarget.disk.readsStalePage, faultTarget.disk.requiresRetention = keys, m.fault == "stale", true
 	}
-	victim.disk.lacksChecksum = true
-	for key := range victim.disk.copies {
+	faultTarget.disk.lacksChecksum = true
+	for key := range faultTarget.disk.copies {
 		c.oracle.lostCopies[key] = m.state == "revoked" // A recovery asks no revoked peer.
 	}
 	changeState := func() {
 		if m.state == "revoked" {
-			c.findRunningHost(victim).saveOrder(c.signOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{victim.record.ID}}))
+			c.findRunningHost(faultTarget).saveOrder(c.signOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{faultTarget.record.ID}}))
 			c.RunFor(5 * time.Second)
 		}
-		victim.startPeer()
+		faultTarget.startPeer()
 		if state, found := map[string]protocol.PeerState{"danger": protocol.PeerDanger, "leaving": protocol.PeerLeaving}[m.state]; found {
-			victim.setState(state)
+			faultTarget.setState(state)
 		}
 	}
 	recoverGroup := func() {
-		if victim.startPeer(); m.recovery == "none" {
+		if faultTarget.startPeer(); m.recovery == "none" {
 			return
 		}
 		c.RunFor(c.DrawDuration(0, 10*time.Second))
 		c.destroyWitnesses(c.listWitnesses()[0])
 		if m.recovery == "finished" {
-			victim.process.Run(victim.node.Holder.ClearDamage) // Otherwise the recovery waits for an unreadable label.
+			faultTarget.process.Run(faultTarget.node.Holder.ClearDamage) // Otherwise the recovery waits for an unreadable label.
 		}
-		if run := c.startRecovery(c.findRunningHost(victim), recovery.Options{AcceptsLoss: true}).requireThrough(recovery.StepOpen); m.recovery == "finished" {
+		if run := c.startRecovery(c.findRunningHost(faultTarget), recovery.Options{AcceptsLoss: true}).requireThrough(recovery.StepOpen); m.recovery == "finished" {
 			run.requireFinish()
 		}
 	}
@@ -93,25 +93,25 @@ func (m misreadCase) runScript(c *cluster) {
 	for index, runStep := range append(steps, func() { c.RunFor(30 * time.Second) }) {
 		runStep()
 		if c.RunFor(15 * time.Second); index == m.restartIndex {
-			victim.restartPeer()
+			faultTarget.restartPeer()
 		}
 		c.RunFor(15 * time.Second)
-		c.assertTrue(!victim.node.Holder.IsEmpty() || victim.disk.retainsUnlabelledSpace, "the holder is safe after step %d", index)
+		c.assertTrue(!faultTarget.node.Holder.IsEmpty() || faultTarget.disk.retainsUnlabelledSpace, "the holder is safe after step %d", index)
 	}
 
-	victim.disk.zeroedLabels, victim.disk.unreadableLabels, victim.disk.requiresRetention = nil, nil, false
+	faultTarget.disk.zeroedLabels, faultTarget.disk.unreadableLabels, faultTarget.disk.requiresRetention = nil, nil, false
 	switch m.state {
 	case "revoked":
-		receiver := c.findRunningHost(append(c.listWitnesses(), victim)...)
-		receiver.saveOrder(c.signOrder(protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{victim.record.ID, receiver.record.ID}}))
+		receiver := c.findRunningHost(append(c.listWitnesses(), faultTarget)...)
+		receiver.saveOrder(c.signOrder(protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{faultTarget.record.ID, receiver.record.ID}}))
 	case "active":
-		victim.setState(protocol.PeerDanger)
+		faultTarget.setState(protocol.PeerDanger)
 	}
-	c.waitUntilEmpty(victim)
+	c.waitUntilEmpty(faultTarget)
 	if m.recovery == "running" {
-		c.resumeRecovery(c.findRunningHost(victim))
+		c.resumeRecovery(c.findRunningHost(faultTarget))
 	}
-	c.waitForCondition(time.Minute, "the emptied holder is safe", func() bool { return victim.node.Holder.IsEmpty() && !victim.disk.retainsUnlabelledSpace })
+	c.waitForCondition(time.Minute, "the emptied holder is safe", func() bool { return faultTarget.node.Holder.IsEmpty() && !faultTarget.disk.retainsUnlabelledSpace })
 	c.assertFirstObjectIs(1)
 }
 
@@ -153,14 +153,14 @@ func TestRebootedPeerIsSafeBesideAnUnavailableGroup(t *testing.T) {
 func TestBytesOfAStaleLabelPageStayWhileItsGroupIsUnavailable(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, spareShape, func(c *cluster) {
-		victim := c.getHolder(c.objects[0])
-		victim.cutPower()
+		faultTarget := c.getHolder(c.objects[0])
+		faultTarget.cutPower()
 		c.isolateHosts(c.listWitnesses()...)
-		victim.disk.readsStalePage, victim.disk.requiresRetention = true, true
-		victim.restartWithZeroedLabel(c.oracle.objects[c.objects[0]].record.Label.GetRef())
-		victim.setState(protocol.PeerDanger)
+		faultTarget.disk.readsStalePage, faultTarget.disk.requiresRetention = true, true
+		faultTarget.restartWithZeroedLabel(c.oracle.objects[c.objects[0]].record.Label.GetRef())
+		faultTarget.setState(protocol.PeerDanger)
 		c.RunFor(5 * time.Minute)
-		victim.disk.zeroedLabels, victim.disk.requiresRetention = nil, false
+		faultTarget.disk.zeroedLabels, faultTarget.disk.requiresRetention = nil, false
 	})
 }
 
@@ -207,7 +207,7 @@ func TestIncompleteNotificationReleasesNoUnlabelledBytes(t *testing.T) {
 	size := spareShape
 	size.objectCount = 2
 	runPausedScript(t, size, func(c *cluster) {
-		victim, ref := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label.GetRef()
+		faultTarget, ref := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label.GetRef()
 		c.RewriteMessage = func(message protocol.Message) protocol.Message {
 			if notification, isNotification := message.(*protocol.CopyNotification); isNotification {
 				others := slices.DeleteFunc(slices.Clone(notification.Copies), func(other protocol.CopyRef) bool { return other == ref })
@@ -215,10 +215,10 @@ func TestIncompleteNotificationReleasesNoUnlabelledBytes(t *testing.T) {
 			}
 			return message
 		}
-		victim.disk.readsStalePage, victim.disk.requiresRetention = true, true
-		victim.restartWithZeroedLabel(ref)
+		faultTarget.disk.readsStalePage, faultTarget.disk.requiresRetention = true, true
+		faultTarget.restartWithZeroedLabel(ref)
 		c.RunFor(time.Minute)
-		c.RewriteMessage, victim.disk.zeroedLabels, victim.disk.requiresRetention = nil, nil, false
+		c.RewriteMessage, faultTarget.disk.zeroedLabels, faultTarget.disk.requiresRetention = nil, nil, false
 	})
 }
 

@@ -49,13 +49,13 @@ func TestSilentHolderOfParityIsMarkedWithin25Minutes(t *testing.T) {
 		c.loadFullStripes(smallObjectSize)
 		for range 4 {
 			c.RunFor(c.DrawDuration(0, 2*c.epoch))
-			victim, start := c.findParityHolder(), c.GetNow()
-			victim.process.Pause()
-			c.waitForCondition(25*time.Minute, "the holder is marked", func() bool { return c.isMarked(victim) })
-			c.assertTrue(!c.getLeader().table.Peers.IsAbsent(victim.record.ID), "the directory has listed the holder")
+			faultTarget, start := c.findParityHolder(), c.GetNow()
+			faultTarget.process.Pause()
+			c.waitForCondition(25*time.Minute, "the holder is marked", func() bool { return c.isMarked(faultTarget) })
+			c.assertTrue(!c.getLeader().table.Peers.IsAbsent(faultTarget.record.ID), "the directory has listed the holder")
 			delays = append(delays, c.GetNow()-start)
-			victim.process.Resume()
-			c.waitForCondition(time.Minute, "the holder is unmarked", func() bool { return !c.isMarked(victim) })
+			faultTarget.process.Resume()
+			c.waitForCondition(time.Minute, "the holder is unmarked", func() bool { return !c.isMarked(faultTarget) })
 		}
 	})
 	var sum time.Duration
@@ -168,16 +168,16 @@ func TestDocumentIsRebuiltAfterRebuildAfterAlthoughLeadersChange(t *testing.T) {
 	runScript(t, repairShape, func(c *cluster) {
 		c.orderRebuildDelay(rebuildDelay)
 		c.freezeFullStripes()
-		victim, start := c.getHolder(c.objects[0]), c.GetNow()
-		victim.process.Pause()
-		for c.getHolder(c.objects[0]) == victim {
+		faultTarget, start := c.getHolder(c.objects[0]), c.GetNow()
+		faultTarget.process.Pause()
+		for c.getHolder(c.objects[0]) == faultTarget {
 			c.assertTrue(c.GetNow()-start < 2*rebuildDelay, "the document is not rebuilt")
 			c.getLeader().restartPeer()
-			c.RunUntil(time.Minute, func() bool { return c.getHolder(c.objects[0]) != victim })
+			c.RunUntil(time.Minute, func() bool { return c.getHolder(c.objects[0]) != faultTarget })
 		}
 		c.assertTrue(c.GetNow()-start >= rebuildDelay, "the document was rebuilt after %s, expected at least %s", c.GetNow()-start, rebuildDelay)
 		c.waitForFullProtection(6)
-		victim.process.Resume()
+		faultTarget.process.Resume()
 		c.setRotationPaused(false)
 		c.checkConvergence()
 	})
@@ -189,10 +189,10 @@ func TestObjectsOfARevokedHolderAreRebuiltAtOnce(t *testing.T) {
 	size.peerCount, size.objectCount = 40, 8
 	runScript(t, size, func(c *cluster) {
 		c.freezeFullStripes()
-		for _, findVictim := range []func() *host{c.findParityHolder, func() *host { return c.getHolder(c.objects[0]) }} {
-			victim := findVictim()
-			victim.destroyHost()
-			c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{victim.record.ID}})
+		for _, findTarget := range []func() *host{c.findParityHolder, func() *host { return c.getHolder(c.objects[0]) }} {
+			faultTarget := findTarget()
+			faultTarget.destroyHost()
+			c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{faultTarget.record.ID}})
 			c.waitForFullProtection(4)
 		}
 		c.assertAllDocumentsAreRead()

@@ -49,7 +49,7 @@ type oracle struct {
 	acceptsStale bool
 	// verifiedCopies holds the copies that their own generation has listed as intact.
 	verifiedCopies map[copyKey]bool
-	// hasForked is set once a rollback has given a log two histories. No state is then the committed one, and the test must judge.
+	// hasForked is set once a rollback has given a log two histories. No state is then the committed one, and the test must evaluate.
 	hasForked bool
 	// unprovenBelow is the start of the last generation whose origin had a log that ended before the route.
 	// That may be a restored one, so lower versions may be kept although they have ended.
@@ -317,7 +317,7 @@ func (o *oracle) recordDurableCopy(h *host, ref protocol.CopyRef) {
 	}
 }
 
-// isUninformed reports whether a host was given up, and does not know it. The clients' history judges what it does.
+// isUninformed reports whether a host was given up, and does not know it. The clients' history evaluates what it does.
 func (h *host) isUninformed() bool {
 	return h.isGivenUp && !h.table.Orders.IsRevoked(h.record.ID) && h.table.Routes.GetGroupConfig(0).Position.GetGeneration() == 0
 }

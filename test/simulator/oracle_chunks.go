@@ -8,7 +8,7 @@ import (
 )
 
 // observeChunks checks L2 and L3: a manifest commits only with all its chunks, and no entry ends a chunk that a recorded manifest lists.
-// previous has the objects before the entry. Only a new generation may lack a chunk, which checkChunks judges.
+// previous has the objects before the entry. Only a new generation may lack a chunk, which checkChunks evaluates.
 func (o *oracle) observeChunks(state *groupState, previous []*objectState, isSameGeneration bool) {
 	for _, document := range state.objects {
 		label := document.record.Label

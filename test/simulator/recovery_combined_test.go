@@ -30,11 +30,11 @@ func runCombinedScenario(c *cluster) {
 		s.replaceWitness()
 	}
 	restartReceivers := s.crashReceivers()
-	loseMajority := s.loseMajorityBesideSleepers
+	loseMajority := s.loseMajorityBesideSleepingPeers
 	if c.DrawChance(0.5) {
 		loseMajority = s.loseMajorityAtAnOutcome
 	}
-	sleepers, knownLedgers, wakeSleepers := loseMajority()
+	sleepingPeers, knownLedgers, wakeSleepingPeers := loseMajority()
 	load.stopWorkload()
 	restartReceivers()
 	c.RunFor(2 * time.Second) // A survivor writes its commit index within a tick.
@@ -45,18 +45,18 @@ func runCombinedScenario(c *cluster) {
 		s.damageCopies(h)
 	}
 	for c.DrawChance(0.5) {
-		run := c.startRecovery(c.findRunningHost(sleepers...), recovery.Options{})
+		run := c.startRecovery(c.findRunningHost(sleepingPeers...), recovery.Options{})
 		run.runThrough(recovery.StepClaim + recovery.Step(c.Random.IntN(1+c.Random.IntN(4))))
 		run.process.Crash(true)
 		c.recordEvent("recovery killed")
 	}
-	s.runUntilAdopted(sleepers)
+	s.runUntilAdopted(sleepingPeers)
 	c.setRotationPaused(false)
-	s.finishUnderFaults(knownLedgers, wakeSleepers)
+	s.finishUnderFaults(knownLedgers, wakeSleepingPeers)
 }
 
-// loseMajorityAtAnOutcome is loseMajorityBesideSleepers with reachable survivors, one of which has just applied the end of a write.
-func (s *recoveryScenario) loseMajorityAtAnOutcome() (sleepers []*host, knownLedgers []*ledger.Ledger, wakeSleepers func()) {
+// loseMajorityAtAnOutcome is loseMajorityBesideSleepingPeers with reachable survivors, one of which has just applied the end of a write.
+func (s *recoveryScenario) loseMajorityAtAnOutcome() (sleepingPeers []*host, knownLedgers []*ledger.Ledger, wakeSleepingPeers func()) {
 	s.retainObsoleteCopies()
 	survivors := s.listWitnesses()
 	s.Random.Shuffle(len(survivors), func(left, right int) { survivors[left], survivors[right] = survivors[right], survivors[left] })

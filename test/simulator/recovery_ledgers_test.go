@@ -166,17 +166,17 @@ func runInterruptedScenario(c *cluster) {
 		run := c.startRecovery(c.findRunningHost(), recovery.Options{})
 		last := recovery.StepClaim + recovery.Step(c.Random.IntN(1+c.Random.IntN(int(recovery.StepFinish-recovery.StepClaim))))
 		if run.runThrough(last) {
-			victim := c.findRunningHost()
+			faultTarget := c.findRunningHost()
 			if survivors := run.getResult().Survivors; len(survivors) > 0 && c.DrawChance(0.8) {
-				victim = c.hostsByID[survivors[0]]
+				faultTarget = c.hostsByID[survivors[0]]
 			}
-			removeCut := c.addCut(func(from, _ protocol.PeerID) bool { return from == victim.record.ID })
+			removeCut := c.addCut(func(from, _ protocol.PeerID) bool { return from == faultTarget.record.ID })
 			run.startStep()
 			c.RunFor(c.DrawDuration(0, 2*time.Second>>c.Random.IntN(6)))
-			victim.crashPeer(false)
+			faultTarget.crashPeer(false)
 			removeCut()
-			stopped = append(stopped, victim)
-			c.recordEvent("recovery killed with a peer", "step", last+1, "peer", victim)
+			stopped = append(stopped, faultTarget)
+			c.recordEvent("recovery killed with a peer", "step", last+1, "peer", faultTarget)
 		}
 		run.process.Crash(true)
 	}
@@ -242,17 +242,17 @@ func TestStreamThatDiffersFromItsPrepareStoreLeavesNoCopy(t *testing.T) {
 	size := spareShape
 	size.objectCount = 2
 	runPausedScript(t, size, func(c *cluster) {
-		victim, depositor := c.oracle.objects[c.objects[0]].record.Label, c.startClient(protocol.RoleDepositor)
+		faultTarget, depositor := c.oracle.objects[c.objects[0]].record.Label, c.startClient(protocol.RoleDepositor)
 		c.runOperations(1, func(cl *client, _ int, done func()) { cl.deleteObject(c.objects[1], false, done) })
 		newItem := func(object protocol.ObjectID) protocol.StoreItem {
 			return protocol.StoreItem{Object: object, Name: protocol.SealedName{}.AppendSegment(object[:]), Size: smallObjectSize, Digest: value(100).getDigest()}
 		}
 		for index, forgeLabel := range []func(*protocol.Label){
 			func(label *protocol.Label) {
-				label.Object, label.Transfer, label.Version = victim.Object, 1<<40-1, victim.Version
+				label.Object, label.Transfer, label.Version = faultTarget.Object, 1<<40-1, faultTarget.Version
 			},
 			func(label *protocol.Label) { label.Transfer, label.Version = label.Transfer+1000, label.Version+1000 },
-			func(label *protocol.Label) { label.Object = victim.Object }, // Its item was denied.
+			func(label *protocol.Label) { label.Object = faultTarget.Object }, // Its item was denied.
 			func(label *protocol.Label) { label.Version += 1000 },
 			func(label *protocol.Label) { label.Digest = value(101).getDigest() },
 		} {

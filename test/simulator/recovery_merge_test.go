@@ -34,26 +34,26 @@ func runSleepingWitnessScenario(c *cluster) {
 	load := c.startWorkload(4 * time.Second >> c.Random.IntN(4))
 	s := &recoveryScenario{injector: &injector{cluster: c}, group: c.oracle.groups[0], lossCount: maxMajorityLossCount}
 	c.RunFor(c.DrawDuration(0, 10*time.Second))
-	sleepers, knownLedgers, wakeSleepers := s.loseMajorityBesideSleepers()
+	sleepingPeers, knownLedgers, wakeSleepingPeers := s.loseMajorityBesideSleepingPeers()
 	load.stopWorkload()
 
-	s.runUntilAdopted(sleepers)
+	s.runUntilAdopted(sleepingPeers)
 	for _, object := range s.group.objects {
-		if adopted := object.record; adopted.Damage == protocol.CodeOK && !slices.Contains(sleepers, c.hostsByID[adopted.GetHolder()]) {
+		if adopted := object.record; adopted.Damage == protocol.CodeOK && !slices.Contains(sleepingPeers, c.hostsByID[adopted.GetHolder()]) {
 			c.waitForCondition(time.Minute, "an adopted copy rotates", func() bool { return object.record.Label.Transfer > adopted.Label.Transfer })
 			c.counts["handoff beside a sleeping witness"]++
 		}
 	}
 	c.assertResult(c.readFirstObject(), resultRefused)
-	s.finishUnderFaults(knownLedgers, wakeSleepers)
+	s.finishUnderFaults(knownLedgers, wakeSleepingPeers)
 }
 
 // finishUnderFaults reconnects the unreachable peers, finishes the recovery, and checks it against knownLedgers.
-func (s *recoveryScenario) finishUnderFaults(knownLedgers []*ledger.Ledger, wakeSleepers func()) {
+func (s *recoveryScenario) finishUnderFaults(knownLedgers []*ledger.Ledger, wakeSleepingPeers func()) {
 	c := s.cluster
 	s.injector = c.startFaults(16 * time.Second >> c.Random.IntN(4))
 	s.keepsDisks = true
-	wakeSleepers()
+	wakeSleepingPeers()
 	for end := c.GetNow() + c.DrawDuration(0, 20*time.Second); c.GetNow() < end; c.RunFor(c.DrawDuration(0, 4*time.Second>>c.Random.IntN(6))) {
 		s.runAdministrator()
 	}
@@ -70,9 +70,9 @@ func (s *recoveryScenario) finishUnderFaults(knownLedgers []*ledger.Ledger, wake
 	c.discardKeptVersions()
 }
 
-// loseMajorityBesideSleepers cuts off a minority of the witnesses one after another, and destroys the others.
-// It returns the hosts that stay unreachable until wakeSleepers, and the ledgers of the whole minority.
-func (s *recoveryScenario) loseMajorityBesideSleepers() (sleepers []*host, knownLedgers []*ledger.Ledger, wakeSleepers func()) {
+// loseMajorityBesideSleepingPeers cuts off a minority of the witnesses one after another, and destroys the others.
+// It returns the hosts that stay unreachable until wakeSleepingPeers, and the ledgers of the whole minority.
+func (s *recoveryScenario) loseMajorityBesideSleepingPeers() (sleepingPeers []*host, knownLedgers []*ledger.Ledger, wakeSleepingPeers func()) {
 	witnesses := s.listWitnesses()
 	s.Random.Shuffle(len(witnesses), func(left, right int) { witnesses[left], witnesses[right] = witnesses[right], witnesses[left] })
 	minority, removeCuts := witnesses[:1+s.Random.IntN(s.witnessCount/2)], map[*host]func(){}
@@ -89,18 +89,18 @@ func (s *recoveryScenario) loseMajorityBesideSleepers() (sleepers []*host, known
 			knownLedgers = h.appendLedgerCopy(knownLedgers)
 		}
 	}
-	sleepers = slices.Clone(minority)
+	sleepingPeers = slices.Clone(minority)
 	if index := s.Random.IntN(3); len(minority) > 1 && index < len(minority) {
 		removeCuts[minority[index]]()
-		sleepers = slices.Delete(sleepers, index, index+1)
+		sleepingPeers = slices.Delete(sleepingPeers, index, index+1)
 	}
 	if holders := s.listHosts(func(h *host) bool { return !h.isDestroyed && len(h.disk.copies) > 0 && removeCuts[h] == nil }); len(holders) > 0 {
 		h := holders[s.Random.IntN(len(holders))]
-		sleepers, removeCuts[h] = append(sleepers, h), s.isolateHosts(h)
+		sleepingPeers, removeCuts[h] = append(sleepingPeers, h), s.isolateHosts(h)
 	}
-	s.recordEvent("majority loss", "sleepers", sleepers)
-	return sleepers, knownLedgers, func() {
-		for _, h := range sleepers {
+	s.recordEvent("majority loss", "sleeping_peers", sleepingPeers)
+	return sleepingPeers, knownLedgers, func() {
+		for _, h := range sleepingPeers {
 			s.Schedule(s.DrawDuration(0, 8*time.Second>>s.Random.IntN(8)), removeCuts[h])
 		}
 	}
@@ -116,9 +116,9 @@ func (h *host) appendLedgerCopy(ledgers []*ledger.Ledger) []*ledger.Ledger {
 	return append(ledgers, copied)
 }
 
-func (s *recoveryScenario) runUntilAdopted(sleepers []*host) {
+func (s *recoveryScenario) runUntilAdopted(sleepingPeers []*host) {
 	for deadline := s.GetNow() + recoveryTimeout; ; s.RunFor(time.Second) {
-		run := s.startRecovery(s.findRunningHost(sleepers...), recovery.Options{})
+		run := s.startRecovery(s.findRunningHost(sleepingPeers...), recovery.Options{})
 		isAdopted := run.runThrough(recovery.StepFinish)
 		if run.process.Crash(true); isAdopted {
 			return
@@ -155,24 +155,24 @@ func TestRefusedStoreThatOnlyASleepingWitnessKnowsReplacesNothing(t *testing.T) 
 	for _, hasSurvivor := range []bool{false, true} {
 		runPausedScript(t, shape{peerCount: 13, groupCount: 1, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: 5 * time.Second}, func(c *cluster) {
 			_, followers := c.getRoles()
-			sleeper, outdated := followers[0], followers[1]
+			sleepingPeer, outdated := followers[0], followers[1]
 			reconnectOutdated := c.isolateHosts(outdated)
 			receiver := c.abortDeliveredStore()
-			removeCut := c.isolateHosts(sleeper)
+			removeCut := c.isolateHosts(sleepingPeer)
 			for _, h := range c.listWitnesses() {
-				if h != sleeper && (h != outdated || !hasSurvivor) {
+				if h != sleepingPeer && (h != outdated || !hasSurvivor) {
 					h.destroyHost()
 				}
 			}
 			reconnectOutdated()
 			receiver.startPeer()
 			s := &recoveryScenario{injector: &injector{cluster: c}}
-			s.runUntilAdopted([]*host{sleeper})
+			s.runUntilAdopted([]*host{sleepingPeer})
 			c.RunFor(4 * time.Minute) // Every holder has asked about its copies.
 			c.assertResult(c.readFirstObject(), resultRefused)
 			removeCut()
-			c.waitForCondition(time.Minute, "the witness has merged its ledger", sleeper.node.Witness.IsEmpty)
-			c.resumeRecovery(sleeper)
+			c.waitForCondition(time.Minute, "the witness has merged its ledger", sleepingPeer.node.Witness.IsEmpty)
+			c.resumeRecovery(sleepingPeer)
 			c.assertFirstObjectIs(1)
 		})
 	}
@@ -183,16 +183,16 @@ func TestPredecessorOfALostAdoptedStoreStaysOrphanedInTheNextGeneration(t *testi
 	t.Parallel()
 	runPausedScript(t, shape{peerCount: 21, groupCount: 1, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: 5 * time.Second}, func(c *cluster) {
 		object, group := c.oracle.objects[c.objects[0]], c.oracle.groups[0]
-		predecessor, formerHolder, sleeper := object.record.Label.GetRef(), c.getHolder(c.objects[0]), c.listWitnesses()[0]
+		predecessor, formerHolder, sleepingPeer := object.record.Label.GetRef(), c.getHolder(c.objects[0]), c.listWitnesses()[0]
 		formerHolder.crashPeer(false)
 		receiver := c.abortDeliveredStore()
-		sleeper.crashPeer(false)
+		sleepingPeer.crashPeer(false)
 		for _, h := range c.listWitnesses()[1:] {
 			h.destroyHost()
 		}
 		receiver.startPeer()
 		s := &recoveryScenario{injector: &injector{cluster: c}}
-		s.runUntilAdopted([]*host{sleeper, formerHolder})
+		s.runUntilAdopted([]*host{sleepingPeer, formerHolder})
 		c.waitForCondition(time.Minute, "the group has all its voters", func() bool { return group.route.CountVoters() == c.witnessCount })
 		c.assertTrue(group.ledger.GetRecovery().IsAwaitingWitness() && object.record.Label.Version > predecessor.Version,
 			"the record has %+v, expected the aborted store while a witness is awaited", object.record.Label.GetRef())
@@ -207,7 +207,7 @@ func TestPredecessorOfALostAdoptedStoreStaysOrphanedInTheNextGeneration(t *testi
 		for _, h := range c.listHosts(func(h *host) bool { return c.isWitness(h, 0) && h != receiver })[:3] {
 			h.destroyHost()
 		}
-		sleeper.destroyHost()
+		sleepingPeer.destroyHost()
 		formerHolder.startPeer()
 		c.RunFor(10 * time.Second)
 		c.requirePlan().requireFinish()

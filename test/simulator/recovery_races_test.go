@@ -32,8 +32,8 @@ func (c *cluster) findRunningHost(excluded ...*host) *host {
 	return c.listHosts(func(h *host) bool { return h.isRunning() && !slices.Contains(excluded, h) })[0]
 }
 
-// foundFullGroup recovers group 0 on a peer that is not excluded, and waits until it has all its witnesses.
-func (c *cluster) foundFullGroup(excluded ...*host) {
+// recoverFullGroup recovers group 0 on a peer that is not excluded, and waits until it has all its witnesses.
+func (c *cluster) recoverFullGroup(excluded ...*host) {
 	c.recoverGroup(c.findRunningHost(excluded...))
 	c.waitForCondition(time.Minute, "the group has all its voters", func() bool { return c.oracle.groups[0].route.CountVoters() == c.witnessCount })
 }
@@ -44,7 +44,7 @@ func TestCommandsOfEarlierRecoveryAreRefused(t *testing.T) {
 		holder := c.getHolder(c.objects[0])
 		holder.crashPeer(false)
 		c.destroyWitnesses()
-		c.foundFullGroup()
+		c.recoverFullGroup()
 		holder.startPeer()
 		suspended := c.listCandidates(holder)
 		c.destroyWitnesses()
@@ -143,7 +143,7 @@ func TestRecoveryAcrossSkippedGenerationKeepsAdoptedCopy(t *testing.T) {
 		c.destroyWitnesses(survivor)
 
 		// Generation 1 starts without the survivor, adopts that copy, and has the sender's wiped.
-		c.foundFullGroup()
+		c.recoverFullGroup()
 		sender.startPeer()
 		receiver.startPeer()
 		c.listCandidates(receiver).finishRun()

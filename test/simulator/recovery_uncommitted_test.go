@@ -13,7 +13,7 @@ import (
 func (c *cluster) interruptEvacuation() (receiver *host) {
 	holder := c.getHolder(c.objects[0])
 	c.destroyWitnesses()
-	c.foundFullGroup(holder)
+	c.recoverFullGroup(holder)
 	c.holdMessages(func(from, to *host, message protocol.Message) bool {
 		isCommit := isGroupRequest[*protocol.Commit](from, to, message)
 		if isCommit && receiver == nil {

@@ -104,8 +104,8 @@ func TestDeletesBesideUnnoticedLossesOfHoldersLoseNoOtherDocument(t *testing.T) 
 		runScript(t, size, func(c *cluster) {
 			c.loadFullStripes(smallObjectSize)
 			c.RunFor(2 * c.epoch)
-			for _, victim := range c.drawHolders(min(c.getCommittedParityStatus().ToleratedLossCount, 2)) {
-				victim.destroyHost()
+			for _, faultTarget := range c.drawHolders(min(c.getCommittedParityStatus().ToleratedLossCount, 2)) {
+				faultTarget.destroyHost()
 			}
 			c.deleteObjects(slices.DeleteFunc(slices.Clone(c.objects), func(id protocol.ObjectID) bool { return c.getHolder(id).isDestroyed })...)
 			c.assertAllDocumentsAreRead()
@@ -154,9 +154,9 @@ func TestRepairLeavesNoShardsOfAStripeTogether(t *testing.T) {
 		// One encoder rebuilds several members of a stripe, and computes several of its parity objects.
 		holders := c.listShardHolders(c.listStripes()[0])
 		revoked := protocol.Order{Kind: protocol.OrderRevoke}
-		for _, victim := range slices.Concat(holders[:3], holders[len(holders)-3:]) {
-			victim.destroyHost()
-			revoked.Peers = append(revoked.Peers, victim.record.ID)
+		for _, faultTarget := range slices.Concat(holders[:3], holders[len(holders)-3:]) {
+			faultTarget.destroyHost()
+			revoked.Peers = append(revoked.Peers, faultTarget.record.ID)
 		}
 		c.issueOrder(revoked)
 		c.waitForFullProtection(6)

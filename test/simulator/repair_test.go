@@ -9,8 +9,8 @@ import (
 )
 
 // replacePeer destroys a host, and starts a new one.
-func (c *cluster) replacePeer(victim *host) {
-	victim.destroyHost()
+func (c *cluster) replacePeer(faultTarget *host) {
+	faultTarget.destroyHost()
 	joiner := c.addHost()
 	for _, contact := range c.listHosts(func(h *host) bool { return h != joiner && h.isRunning() })[:4] {
 		joiner.contacts = append(joiner.contacts, contact.record)
@@ -43,8 +43,8 @@ func TestDestroyedSixthLosesNoDocument(t *testing.T) {
 		c.loadFullStripes(budgetObjectSize)
 		c.RunFor(2 * c.epoch)
 		meter := c.startBudgetMeter()
-		for _, victim := range c.drawHolders(c.peerCount / 6) {
-			victim.destroyHost()
+		for _, faultTarget := range c.drawHolders(c.peerCount / 6) {
+			faultTarget.destroyHost()
 		}
 		for range 18 {
 			meter.runEpoch(func() { c.assertNoDocumentIsLate(0, (*host).isRunning) })
@@ -97,8 +97,8 @@ func TestNightCreatesNoSecondCopyAndLeavesNoSurplus(t *testing.T) {
 		c.loadFullStripes(budgetObjectSize)
 		c.RunFor(2 * c.epoch)
 		meter := c.startBudgetMeter()
-		for _, sleeper := range c.drawHolders(c.peerCount / 3) {
-			c.Schedule(c.DrawDuration(0, duskEpochCount*c.epoch), sleeper.process.Pause)
+		for _, sleepingPeer := range c.drawHolders(c.peerCount / 3) {
+			c.Schedule(c.DrawDuration(0, duskEpochCount*c.epoch), sleepingPeer.process.Pause)
 		}
 		for range duskEpochCount + nightEpochCount {
 			meter.runEpoch(func() { c.assertNoDocumentIsLate(0, (*host).isRunning) })

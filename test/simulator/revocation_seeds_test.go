@@ -100,10 +100,10 @@ func (s *revocationScenario) isAbsent(h *host) bool { return slices.Contains(s.a
 // fail, but at most two of the others, so that no client is left with only the returning ones.
 func (s *revocationScenario) startReturnFaults() *injector {
 	i, present := &injector{cluster: s.cluster}, s.listHosts(func(h *host) bool { return !s.isAbsent(h) })
-	victims := append(slices.Clone(s.absent), present[s.Random.IntN(len(present))], present[s.Random.IntN(len(present))])
-	cutOffHost := func(victim *host) { i.scheduleUndo(s.isolateHosts(victim)) }
+	faultTargets := append(slices.Clone(s.absent), present[s.Random.IntN(len(present))], present[s.Random.IntN(len(present))])
+	cutOffHost := func(faultTarget *host) { i.scheduleUndo(s.isolateHosts(faultTarget)) }
 	for _, fault := range []func(*host){i.crashPeer, i.crashPeer, i.pausePeer, cutOffHost, i.stepClock, i.degradeDisk} {
-		i.faults = append(i.faults, func(*host) { fault(victims[s.Random.IntN(len(victims))]) })
+		i.faults = append(i.faults, func(*host) { fault(faultTargets[s.Random.IntN(len(faultTargets))]) })
 	}
 	i.scheduleFault(16 * time.Second >> s.Random.IntN(6))
 	return i
@@ -150,7 +150,7 @@ func (s *revocationScenario) removeHosts() (returnHost func(*host)) {
 	}
 }
 
-func (s *revocationScenario) giveUpHosts() {
+func (s *revocationScenario) abandonHosts() {
 	for _, h := range s.absent {
 		for _, key := range h.disk.listCopyKeys() {
 			s.oracle.lostCopies[key] = true
@@ -164,7 +164,7 @@ func (s *revocationScenario) giveUpHosts() {
 
 func (s *revocationScenario) recoverGroup(acceptsLoss bool) {
 	present := s.listHosts(func(h *host) bool { return !s.isAbsent(h) })
-	s.giveUpHosts()
+	s.abandonHosts()
 	s.oracle.acceptsStale = !s.isRevoked
 	for deadline := s.GetNow() + recoveryTimeout; ; s.RunFor(time.Second) {
 		run := s.startRecovery(present[s.Random.IntN(len(present))], recovery.Options{AcceptsStale: !s.isRevoked, AcceptsLoss: acceptsLoss})
@@ -333,7 +333,7 @@ func runBeforeRecovery(t *testing.T, script func(c *cluster, claimRecovery func(
 		})
 		c.RunFor(isolationDetectionTime)
 		script(c, func() *recoveryRun {
-			s.giveUpHosts()
+			s.abandonHosts()
 			return c.startRecovery(c.findRunningHost(s.absent...), recovery.Options{AcceptsLoss: true}).requireThrough(recovery.StepClaim)
 		})
 	})

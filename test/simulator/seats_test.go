@@ -20,12 +20,12 @@ func TestLostGroupsDoNotDelayLaterRepairs(t *testing.T) {
 			h.crashPeer(true)
 		}
 		c.RunFor(3 * time.Minute)
-		victim := c.hosts[10]
-		victim.crashPeer(true)
+		faultTarget := c.hosts[10]
+		faultTarget.crashPeer(true)
 		c.waitForCondition(45*time.Second, "every group with a majority has replaced the witness", func() bool {
 			return !slices.ContainsFunc(c.archive.ListGroupIDs(), func(group protocol.GroupID) bool {
 				running := c.listHosts(func(h *host) bool { return h.isRunning() && c.isWitness(h, group) })
-				return c.isWitness(victim, group) && len(running) > size.witnessCount/2
+				return c.isWitness(faultTarget, group) && len(running) > size.witnessCount/2
 			})
 		})
 	})

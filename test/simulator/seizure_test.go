@@ -15,8 +15,8 @@ var seizureOptions = recovery.Options{AcceptsLoss: true, AcceptsStale: true, Acc
 // raidShape has enough peers for a recovery while most holders of a stripe are asleep.
 var raidShape = shape{Parity: true, peerCount: 40, groupCount: 1, witnessCount: 5, objectCount: 16, clientCount: 1, epoch: 10 * time.Second}
 
-// strikeFirstStripe destroys the holder of the first document, and stops so many other holders that this document cannot be decoded.
-func (c *cluster) strikeFirstStripe() (asleep []*host) {
+// makeFirstStripeUndecodable destroys the holder of the first document, and stops so many other holders that this document cannot be decoded.
+func (c *cluster) makeFirstStripeUndecodable() (asleep []*host) {
 	seized, layout := c.getHolder(c.objects[0]), c.getStripeTable().ListLayouts(c.objects[0])[0]
 	seized.destroyHost()
 	for _, shard := range layout.Shards {
@@ -32,7 +32,7 @@ func TestConsentCoversTheDocumentsWhoseShardsReturnLater(t *testing.T) {
 	t.Parallel()
 	runScript(t, raidShape, func(c *cluster) {
 		c.spreadFullStripes()
-		asleep := c.strikeFirstStripe()
+		asleep := c.makeFirstStripeUndecodable()
 		c.destroyWitnesses(c.listWitnesses()[0])
 		result := c.runRecovery(seizureOptions)
 		c.assertTrue(result.IsOpen && result.UnrecoveredCount > 0, "the result is %+v, expected an open group with an unrecovered document", result)
@@ -113,7 +113,7 @@ func TestUnreadableListingTellsWhetherSleepingShardsSuffice(t *testing.T) {
 		c.assertTrue(!isListed, "a decodable document is listed as unreadable")
 
 		var asleep []protocol.PeerID
-		for _, h := range c.strikeFirstStripe() {
+		for _, h := range c.makeFirstStripeUndecodable() {
 			asleep = append(asleep, h.record.ID)
 		}
 		revokePeers(seized.record.ID)

@@ -80,7 +80,7 @@ func TestPeersAreConnectedOnceTheLostMajorityIsRevoked(t *testing.T) {
 		s := &revocationScenario{recoveryScenario{injector: &injector{cluster: c}}, c.hosts[5:], true}
 		c.isolateHosts(s.absent...)
 		c.RunFor(2 * isolationDetectionTime)
-		s.giveUpHosts()
+		s.abandonHosts()
 		c.RunFor(15 * time.Second)
 		viewCounts := map[bool]int{}
 		c.ObserveSend = func(sender *simnet.Process, _ protocol.PeerID, envelope protocol.Envelope, _ int) {

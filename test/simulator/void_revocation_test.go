@@ -28,13 +28,13 @@ func (c *cluster) voidOrderKey(receiver *host) {
 	receiver.saveOrder(signer.SignOrder(protocol.Order{Kind: protocol.OrderRevoke, Serial: 1, Peers: []protocol.PeerID{administrator}}))
 }
 
-// revokeHosts gives informant an order that revokes the hosts, and waits until each of them has received it.
-func (c *cluster) revokeHosts(informant *host, revoked ...*host) {
+// revokeHosts gives firstRecipient an order that revokes the hosts, and waits until each of them has received it.
+func (c *cluster) revokeHosts(firstRecipient *host, revoked ...*host) {
 	order := protocol.Order{Kind: protocol.OrderRevoke}
 	for _, h := range revoked {
 		order.Peers = append(order.Peers, h.record.ID)
 	}
-	informant.saveOrder(c.signOrder(order))
+	firstRecipient.saveOrder(c.signOrder(order))
 	c.waitForCondition(time.Minute, "each revoked peer knows of its revocation", func() bool {
 		return !slices.ContainsFunc(revoked, func(h *host) bool { return !h.node.IsRevoked() })
 	})

@@ -21,25 +21,25 @@ func TestBytesOfAZeroedLabelStayUntilItsGroupHasListedItsCopies(t *testing.T) {
 					batches := h.disk.listBatches()
 					return slices.IndexFunc(batches, func(batch holder.StoredBatch) bool { return batch.Group != batches[0].Group })
 				}
-				victim := c.listHosts(func(h *host) bool { return getSecondGroupIndex(h) >= 0 })[0]
-				zeroed := victim.disk.listBatches()[getSecondGroupIndex(victim)]
+				faultTarget := c.listHosts(func(h *host) bool { return getSecondGroupIndex(h) >= 0 })[0]
+				zeroed := faultTarget.disk.listBatches()[getSecondGroupIndex(faultTarget)]
 				c.holdMessages(func(from, to *host, message protocol.Message) bool {
 					switch message := message.(type) {
 					case *protocol.CopyNotification:
-						return to == victim && message.Group == zeroed.Group
+						return to == faultTarget && message.Group == zeroed.Group
 					case *protocol.GroupRequest:
-						return dropsQueries && from == victim && message.Group == zeroed.Group
+						return dropsQueries && from == faultTarget && message.Group == zeroed.Group
 					}
 					return false
 				})
-				victim.crashPeer(false)
-				victim.disk.zeroedLabels = []copyKey{getCopyKey(zeroed.Labels[0].GetRef())}
-				victim.startPeer()
+				faultTarget.crashPeer(false)
+				faultTarget.disk.zeroedLabels = []copyKey{getCopyKey(zeroed.Labels[0].GetRef())}
+				faultTarget.startPeer()
 				c.RunFor(5 * time.Minute)
 				c.passMessages()
-				c.waitForCondition(time.Minute, "the holder reports the missing copy", func() bool { return len(victim.node.Holder.GetStatus().Damaged) == 1 })
-				victim.disk.zeroedLabels = nil
-				c.waitForCondition(time.Minute, "the holder has the copy", func() bool { return len(victim.node.Holder.GetStatus().Damaged) == 0 })
+				c.waitForCondition(time.Minute, "the holder reports the missing copy", func() bool { return len(faultTarget.node.Holder.GetStatus().Damaged) == 1 })
+				faultTarget.disk.zeroedLabels = nil
+				c.waitForCondition(time.Minute, "the holder has the copy", func() bool { return len(faultTarget.node.Holder.GetStatus().Damaged) == 0 })
 			})
 		})
 	}
@@ -60,20 +60,20 @@ func (c *cluster) waitForKeptHolder() *host {
 func TestBytesOfAKeptVersionWithAZeroedLabelStay(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
-		victim := c.getHolder(c.objects[0])
-		victim.crashPeer(false)
+		faultTarget := c.getHolder(c.objects[0])
+		faultTarget.crashPeer(false)
 		c.assertResult(c.storeFirstObject(), resultOK)
 		c.destroyWitnesses()
 		c.endFaults()
 		c.requirePlan().requireFinish()
-		victim = c.waitForKeptHolder()
+		faultTarget = c.waitForKeptHolder()
 		kept := c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].Label
-		victim.restartWithZeroedLabel(kept.GetRef())
+		faultTarget.restartWithZeroedLabel(kept.GetRef())
 		c.RunFor(5 * time.Minute)
-		victim.disk.zeroedLabels = nil
-		victim.setState(protocol.PeerDanger)
+		faultTarget.disk.zeroedLabels = nil
+		faultTarget.setState(protocol.PeerDanger)
 		c.waitForCondition(2*time.Minute, "the kept version has moved, and the space is no longer retained", func() bool {
-			return c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].GetHolder() != victim.record.ID && !victim.disk.retainsUnlabelledSpace
+			return c.oracle.groups[0].ledger.GetRecovery().ListQuarantinedRecords()[0].GetHolder() != faultTarget.record.ID && !faultTarget.disk.retainsUnlabelledSpace
 		})
 	})
 }
@@ -81,8 +81,8 @@ func TestBytesOfAKeptVersionWithAZeroedLabelStay(t *testing.T) {
 func TestBytesOfAZeroedLabelStayIfARecoveryLeavesItsRecordUnrecovered(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
-		victim, ref := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label.GetRef()
-		victim.restartWithZeroedLabel(ref)
+		faultTarget, ref := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label.GetRef()
+		faultTarget.restartWithZeroedLabel(ref)
 		c.RunFor(5 * time.Minute)
 		c.destroyWitnesses(c.listWitnesses()[0])
 		c.endFaults()
@@ -90,9 +90,9 @@ func TestBytesOfAZeroedLabelStayIfARecoveryLeavesItsRecordUnrecovered(t *testing
 		_, err := c.oracle.groups[0].ledger.GetRecord(ref.Object)
 		c.assertTrue(err != nil && err.Code == protocol.CodeUnrecovered, "the record has the error %v, expected unrecovered", err)
 		c.RunFor(5 * time.Minute)
-		victim.restartWithZeroedLabel(ref)
+		faultTarget.restartWithZeroedLabel(ref)
 		c.RunFor(5 * time.Minute)
-		victim.disk.zeroedLabels = nil
+		faultTarget.disk.zeroedLabels = nil
 		c.waitForCondition(2*time.Minute, "the copy is rescued", func() bool {
 			_, err := c.oracle.groups[0].ledger.GetRecord(ref.Object)
 			return err == nil
@@ -102,27 +102,27 @@ func TestBytesOfAZeroedLabelStayIfARecoveryLeavesItsRecordUnrecovered(t *testing
 
 // recoverBesideUnmarkedSlots returns the holder of the first object, on whose disk the recovery found unmarked slots instead of its label.
 func (c *cluster) recoverBesideUnmarkedSlots(survivors ...*host) *host {
-	victim, ref := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label.GetRef()
-	victim.disk.permitsRelease = true
-	victim.restartWithZeroedLabel(ref)
+	faultTarget, ref := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label.GetRef()
+	faultTarget.disk.permitsRelease = true
+	faultTarget.restartWithZeroedLabel(ref)
 	c.RunFor(time.Minute)
 	c.destroyWitnesses(survivors...)
 	c.endFaults()
 	c.requirePlan().requireFinish()
 	c.RunFor(5 * time.Minute)
-	return victim
+	return faultTarget
 }
 
 // expectRetention runs a known issue whose promise is that the holder retains its unlabelled bytes if and only if isExpected.
 func expectRetention(t *testing.T, survivorCount int, isExpected bool) {
 	var violation error
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
-		victim := c.recoverBesideUnmarkedSlots(c.listWitnesses()[:survivorCount]...)
-		if isRetained := victim.disk.retainsUnlabelledSpace; isRetained != isExpected {
+		faultTarget := c.recoverBesideUnmarkedSlots(c.listWitnesses()[:survivorCount]...)
+		if isRetained := faultTarget.disk.retainsUnlabelledSpace; isRetained != isExpected {
 			violation = fmt.Errorf("retainsUnlabelledSpace is %t, expected %t", isRetained, isExpected)
 		}
 		c.assertResult(c.storeFirstObject(), resultOK) // The final checks accept no lost document.
-		victim.disk.zeroedLabels = nil
+		faultTarget.disk.zeroedLabels = nil
 		c.RunFor(5 * time.Minute)
 	})
 	testassert.ExpectKnownIssue(t, violation)
@@ -131,9 +131,9 @@ func expectRetention(t *testing.T, survivorCount int, isExpected bool) {
 func TestRecoveryWithoutALedgerWaitsForAZeroedLabel(t *testing.T) {
 	t.Parallel()
 	runPausedScript(t, getRecoveryShape(), func(c *cluster) {
-		victim, ref := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label.GetRef()
-		victim.disk.isMarked = true
-		victim.restartWithZeroedLabel(ref)
+		faultTarget, ref := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].record.Label.GetRef()
+		faultTarget.disk.isMarked = true
+		faultTarget.restartWithZeroedLabel(ref)
 		c.RunFor(time.Minute)
 		c.destroyWitnesses()
 		c.endFaults()
@@ -141,7 +141,7 @@ func TestRecoveryWithoutALedgerWaitsForAZeroedLabel(t *testing.T) {
 		c.RunFor(5 * time.Minute)
 		_, err := c.oracle.groups[0].ledger.GetRecord(ref.Object)
 		c.assertTrue(err != nil && err.Code == protocol.CodeUnrecovered, "the record has the error %v, expected unrecovered", err)
-		victim.disk.zeroedLabels = nil
+		faultTarget.disk.zeroedLabels = nil
 		c.waitForCondition(3*time.Minute, "the copy is adopted", func() bool {
 			_, err := c.oracle.groups[0].ledger.GetRecord(ref.Object)
 			return err == nil

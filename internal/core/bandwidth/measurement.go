@@ -290,7 +290,7 @@ func (m *measurement) finishMeasurement(result Estimate) {
 	m.link.estimator.recordResult(result)
 }
 
-// computeResult judges the second half of the samples, because the first has the handshakes and TCP's slow start.
+// computeResult evaluates the second half of the samples, because the first has the handshakes and TCP's slow start.
 func (m *measurement) computeResult() Estimate {
 	samples := m.samples[len(m.samples)/2:]
 	first, middle, last := samples[0], samples[len(samples)/2], samples[len(samples)-1]

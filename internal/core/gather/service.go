@@ -2,7 +2,7 @@
 //
 //  1. A target answers a gatherer only with what it would tell the client that has signed the delegation.
 //  2. A gatherer reports only complete and ordinary answers. It omits all else, and the client asks those targets itself.
-//     No refusal, damage or silence is therefore ever judged from a gatherer's position in the network.
+//     No refusal, damage or silence is therefore ever evaluated from a gatherer's position in the network.
 package gather
 
 import (

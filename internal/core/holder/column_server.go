@@ -54,7 +54,7 @@ func (s *ReadServer) confirmColumns(id protocol.GroupID, query *protocol.Confirm
 		}
 		confirmations := make([]confirmation, len(query.Columns))
 		for index, grant := range reply.Grants {
-			confirmed, isDecided := s.judgeGrant(id, query.Columns[index], grant, previous != nil && previous[index].Copy == grant.Copy)
+			confirmed, isDecided := s.evaluateGrant(id, query.Columns[index], grant, previous != nil && previous[index].Copy == grant.Copy)
 			if !isDecided && previous == nil {
 				s.confirmColumns(id, query, reply.Grants, done)
 				return
@@ -69,8 +69,8 @@ func (s *ReadServer) confirmColumns(id protocol.GroupID, query *protocol.Confirm
 	})
 }
 
-// judgeGrant is judgeLocation for a shard, whose size is the length of its stripe.
-func (s *ReadServer) judgeGrant(id protocol.GroupID, column protocol.ColumnRef, grant protocol.ColumnGrant, isRepeated bool) (confirmed confirmation, isDecided bool) {
+// evaluateGrant is evaluateLocation for a shard, whose size is the length of its stripe.
+func (s *ReadServer) evaluateGrant(id protocol.GroupID, column protocol.ColumnRef, grant protocol.ColumnGrant, isRepeated bool) (confirmed confirmation, isDecided bool) {
 	if grant.Code != protocol.CodeOK {
 		return confirmation{err: protocol.NewError(grant.Code, "group %d grants no shard %s of stripe %s: %s", id, column.Object, column.Stripe, grant.Code)}, true
 	}
@@ -78,7 +78,7 @@ func (s *ReadServer) judgeGrant(id protocol.GroupID, column protocol.ColumnRef, 
 	if grant.Holder == s.reactor.Self && !grant.Copy.Object.IsParity() && grant.Key == (protocol.MemberKey{}) {
 		return confirmation{err: protocol.NewError(protocol.CodeInternal, "group %d grants member %s without its key", id, column.Object)}, true
 	}
-	confirmed, isDecided = s.judgeLocation(id, protocol.Location{Holder: grant.Holder, Copy: grant.Copy}, isRepeated)
+	confirmed, isDecided = s.evaluateLocation(id, protocol.Location{Holder: grant.Holder, Copy: grant.Copy}, isRepeated)
 	if confirmed.err != nil && column.Object.IsMemberAlias() { // The text would reveal the member's ID.
 		confirmed.err = protocol.NewError(protocol.GetCode(confirmed.err), "shard %s is not available", column.Object)
 	}

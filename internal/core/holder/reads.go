@@ -14,7 +14,7 @@ func (s *ReadServer) confirmRead(object protocol.ObjectID, announced *announcedR
 	handleLocation = func(location protocol.Location, err error) {
 		if err != nil {
 			done(confirmation{err: convertGroupError(err)})
-		} else if confirmed, isDecided := s.judgeLocation(s.inventory.getGroupID(object), location, location.Copy.Transfer == absent); isDecided {
+		} else if confirmed, isDecided := s.evaluateLocation(s.inventory.getGroupID(object), location, location.Copy.Transfer == absent); isDecided {
 			done(confirmed)
 		} else {
 			absent = location.Copy.Transfer
@@ -28,9 +28,9 @@ func (s *ReadServer) confirmRead(object protocol.ObjectID, announced *announcedR
 	}
 }
 
-// judgeLocation compares a confirmed location with the inventory. An absent copy may have moved during the reply,
+// evaluateLocation compares a confirmed location with the inventory. An absent copy may have moved during the reply,
 // so the result is undecided unless isRepeated tells that the previous round named the same copy.
-func (s *ReadServer) judgeLocation(id protocol.GroupID, location protocol.Location, isRepeated bool) (confirmed confirmation, isDecided bool) {
+func (s *ReadServer) evaluateLocation(id protocol.GroupID, location protocol.Location, isRepeated bool) (confirmed confirmation, isDecided bool) {
 	switch held := s.inventory.findGroupCopy(id, location.Copy); {
 	case s.isRevoked(): // Witnesses that were revoked with it may have given the answer.
 		return confirmation{err: protocol.NewError(protocol.CodeUnreachable, "peer %s is revoked", s.reactor.Self)}, true

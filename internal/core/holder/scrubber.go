@@ -138,7 +138,7 @@ func (s *Scrubber) rereadCopies(copies []*heldCopy, startedAt reactor.Instant) {
 		s.space.updateRetention()
 		if s.inventory.hasCopy((*heldCopy).isSuspected) {
 			s.requestReread()
-		} else if s.inventory.hasCopy((*heldCopy).isDamaged) || s.disk.getDamagedLabelCount() > 0 || s.space.doubtsFreeSlots() {
+		} else if s.inventory.hasCopy((*heldCopy).isDamaged) || s.disk.getDamagedLabelCount() > 0 || s.space.hasUnverifiedFreeSlots() {
 			s.scheduleReread()
 		}
 	})

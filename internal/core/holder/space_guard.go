@@ -64,7 +64,7 @@ func (g *spaceGuard) startCheck(stored []StoredBatch) {
 	g.continueSurvey(survey)
 }
 
-func (g *spaceGuard) doubtsFreeSlots() bool { return !g.trustsFreeSlots || g.surveyCount > 0 }
+func (g *spaceGuard) hasUnverifiedFreeSlots() bool { return !g.trustsFreeSlots || g.surveyCount > 0 }
 
 // recordNotification takes a group that has listed all its copies on this peer.
 func (g *spaceGuard) recordNotification(id protocol.GroupID) {

@@ -187,8 +187,8 @@ func TestResumeKeySelectsOnlyTheCallersUploadOfThatDocument(t *testing.T) {
 	expectEqual(t, "uploads", opened, [...]protocol.UploadID{1, 2, 3, 3, 5, 6, 7})
 }
 
-// stripeChunks establishes stripe 1 of the chunks 0 to 6 of upload, and of the recorded document of slot 7.
-func (f *fixture) stripeChunks(upload protocol.ChunkPrefix) {
+// createChunkStripe establishes stripe 1 of the chunks 0 to 6 of upload, and of the recorded document of slot 7.
+func (f *fixture) createChunkStripe(upload protocol.ChunkPrefix) {
 	plan := protocol.StripePlan{ID: 1, ParitySlots: 0xff00}
 	for slot := range protocol.Slot(protocol.MaxColumnCount) {
 		id := upload.GetChunkID(protocol.ChunkIndex(slot))
@@ -205,7 +205,7 @@ func TestChunkThatAStripeNeedsIsHiddenUntilItsSlotIsFilled(t *testing.T) {
 	f := newUploadFixture(t)
 	upload := f.storeLargeDocument("video", 1, 0, 1, 2, 3, 4, 5, 6)
 	f.storeObjects(getSlotHolder(7), slotNames[7])
-	f.stripeChunks(upload)
+	f.createChunkStripe(upload)
 	f.expectCodes(f.deleteObject("video"), protocol.CodeOK)
 	f.passIdleTime(0)
 	f.expectChunks(upload, 0)
@@ -225,7 +225,7 @@ func TestLargeDocumentIsProtectedOnlyWithAllItsChunks(t *testing.T) {
 	name := slotNames[7]
 	for expected, indexes := range map[bool][]protocol.ChunkIndex{true: {0, 1, 2, 3, 4, 5, 6}, false: {0, 1, 2, 3, 4, 5, 6, 7}} {
 		f := newUploadFixture(t)
-		f.stripeChunks(f.storeLargeDocument(name, 1, indexes...))
+		f.createChunkStripe(f.storeLargeDocument(name, 1, indexes...))
 		record, _ := f.GetProtectedRecord(getObjectID(name))
 		expectEqual(t, "IsProtected", record.IsProtected, expected)
 		expectEqual(t, "protection in the status", f.uploads.GetStatus().UnprotectedManifestCount == 0, expected)

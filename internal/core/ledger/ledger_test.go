@@ -27,7 +27,7 @@ const (
 	unknown  = protocol.CopyStatusUnknown
 )
 
-// fixture applies each command to a ledger and to a twin restored from its snapshot, and requires equal results.
+// fixture applies each command to a ledger and to a copy restored from its snapshot, and requires equal results.
 // It also requires that the command does not affect the snapshots that are being encoded.
 type fixture struct {
 	*Ledger
@@ -44,7 +44,7 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) applyCommand(caller protocol.PeerID, command protocol.Command) protocol.Message {
 	f.t.Helper()
-	twin, err := DecodeSnapshot(f.EncodeSnapshot())
+	restored, err := DecodeSnapshot(f.EncodeSnapshot())
 	if err != nil {
 		f.t.Fatal(err)
 	}
@@ -52,10 +52,10 @@ func (f *fixture) applyCommand(caller protocol.PeerID, command protocol.Command)
 	entry := &protocol.LogEntry{Caller: protocol.Caller{ID: caller}, Time: f.now, Proposal: f.leadership << 32, Command: protocol.Operation{Message: command}}
 	index := f.GetApplied().GetIndex() + 1
 	verifySnapshots := f.beginPartialSnapshots()
-	reply, twinReply := f.Apply(index, entry), twin.Apply(index, entry)
+	reply, restoredReply := f.Apply(index, entry), restored.Apply(index, entry)
 	verifySnapshots()
-	if !bytes.Equal(protocol.Encode(reply), protocol.Encode(twinReply)) || !bytes.Equal(f.EncodeSnapshot(), twin.EncodeSnapshot()) {
-		f.t.Fatalf("%T: a restored ledger diverged: reply %+v, expected %+v", command, twinReply, reply)
+	if !bytes.Equal(protocol.Encode(reply), protocol.Encode(restoredReply)) || !bytes.Equal(f.EncodeSnapshot(), restored.EncodeSnapshot()) {
+		f.t.Fatalf("%T: a restored ledger diverged: reply %+v, expected %+v", command, restoredReply, reply)
 	}
 	return reply
 }

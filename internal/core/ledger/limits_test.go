@@ -13,7 +13,7 @@ func TestGroupRetainsExactly4096Outcomes(t *testing.T) {
 	first := &protocol.Delete{Token: f.newToken()}
 	f.applyCommand(writer, first)
 	for range 4095 {
-		f.applyWithoutTwin(&protocol.Delete{Token: f.newToken()})
+		f.applyWithoutRestore(&protocol.Delete{Token: f.newToken()})
 	}
 	f.expectCodes(f.applyCommand(writer, first), protocol.CodeNotFound)
 	f.deleteObject("absent")
@@ -23,11 +23,11 @@ func TestGroupRetainsExactly4096Outcomes(t *testing.T) {
 func TestGroupAdmitsExactly1024PendingTransfers(t *testing.T) {
 	f := newFixture(t)
 	for range 1024 {
-		f.expectCodes(f.applyWithoutTwin(f.newStore(peerA, "a")), protocol.CodeOK)
+		f.expectCodes(f.applyWithoutRestore(f.newStore(peerA, "a")), protocol.CodeOK)
 	}
-	f.expectCodes(f.applyWithoutTwin(f.newStore(peerA, "a")), protocol.CodeOverloaded)
+	f.expectCodes(f.applyWithoutRestore(f.newStore(peerA, "a")), protocol.CodeOverloaded)
 }
 
-func (f *fixture) applyWithoutTwin(command protocol.Command) protocol.Message {
+func (f *fixture) applyWithoutRestore(command protocol.Command) protocol.Message {
 	return f.Apply(f.GetApplied().GetIndex()+1, &protocol.LogEntry{Caller: protocol.Caller{ID: writer}, Command: protocol.Operation{Message: command}})
 }

@@ -68,7 +68,7 @@ func TestDeleteCancelsARescue(t *testing.T) {
 	f.expectCopyStatus("a", version, version, obsolete)
 }
 
-func TestFinishedRecoveryKeepsOnlyTheCopiesThatItCannotJudge(t *testing.T) {
+func TestFinishedRecoveryKeepsOnlyUndecidedCopies(t *testing.T) {
 	f := newFixture(t)
 	known := f.storeObjects(peerA, "deleted before")
 	f.deleteObject("deleted before")

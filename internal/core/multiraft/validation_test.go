@@ -20,10 +20,10 @@ import (
 )
 
 const (
-	localID    = 1
-	leaderID   = 2
-	outsiderID = 9
-	leaderTerm = 2
+	localID     = 1
+	leaderID    = 2
+	nonMemberID = 9
+	leaderTerm  = 2
 )
 
 var initialRoute = protocol.GroupConfig{Position: BootstrapIndex, Members: []protocol.Member{{Peer: 1, Replica: 1}, {Peer: 2, Replica: 2}, {Peer: 3, Replica: 3}}}
@@ -91,7 +91,7 @@ func (f *messageFixture) restartHost() {
 	})
 	testassert.RequireNoError(f.t, err)
 	if f.polledWatermarks != nil {
-		f.table.Peers.MergePeer(protocol.PeerRecord{ID: outsiderID, Revision: 1, Address: "monitor:7100"})
+		f.table.Peers.MergePeer(protocol.PeerRecord{ID: nonMemberID, Revision: 1, Address: "monitor:7100"})
 	}
 	f.reactor.Flush()
 }
@@ -118,9 +118,9 @@ func (f *messageFixture) deliverRaftMessage(sender protocol.PeerID, message *raf
 	f.deliverMessage(sender, &protocol.RaftBatch{Packets: []protocol.RaftPacket{{Message: f.encodeRaftMessage(sender, localID, message)}}})
 }
 
-// gossipOutsider makes the gossiped route list a peer that the group has not added.
-func (f *messageFixture) gossipOutsider() {
-	members := append(slices.Clone(initialRoute.Members), protocol.Member{Peer: outsiderID, Replica: outsiderID})
+// gossipNonMember makes the gossiped route list a peer that the group has not added.
+func (f *messageFixture) gossipNonMember() {
+	members := append(slices.Clone(initialRoute.Members), protocol.Member{Peer: nonMemberID, Replica: nonMemberID})
 	f.table.Routes.MergeGroupConfig(protocol.GroupConfig{Position: initialRoute.Position + 1, Members: members})
 }
 
@@ -171,24 +171,24 @@ func TestRaftPanicDisqualifiesOnlyItsReplica(t *testing.T) {
 
 func TestGossipedRouteAdmitsNoSenderBesideALeader(t *testing.T) {
 	f := newMessageFixture(t)
-	f.gossipOutsider()
-	f.deliverRaftMessage(outsiderID, newAppend(leaderTerm+1, raftpb.EntryNormal, nil))
+	f.gossipNonMember()
+	f.deliverRaftMessage(nonMemberID, newAppend(leaderTerm+1, raftpb.EntryNormal, nil))
 	if replica := f.GetReplica(0); replica.term != leaderTerm {
 		t.Fatalf("the term is %d, expected %d", replica.term, leaderTerm)
 	}
 	// The sender may be a leader that joined while this replica was behind.
 	f.advanceTime(timing.ElectionTimeout)
-	f.deliverRaftMessage(outsiderID, newAppend(leaderTerm+1, raftpb.EntryNormal, nil))
-	if replica := f.GetReplica(0); replica.GetLeaderPeer() != outsiderID || !replica.acceptsPeer(outsiderID) {
-		t.Fatalf("a replica whose leader is silent follows peer %d, expected %d", replica.GetLeaderPeer(), outsiderID)
+	f.deliverRaftMessage(nonMemberID, newAppend(leaderTerm+1, raftpb.EntryNormal, nil))
+	if replica := f.GetReplica(0); replica.GetLeaderPeer() != nonMemberID || !replica.acceptsPeer(nonMemberID) {
+		t.Fatalf("a replica whose leader is silent follows peer %d, expected %d", replica.GetLeaderPeer(), nonMemberID)
 	}
 }
 
 func TestKnownIssueForgedRouteAdmitsAnOutsiderToALeaderlessReplica(t *testing.T) {
 	f := newMessageFixture(t)
-	f.gossipOutsider()
+	f.gossipNonMember()
 	f.advanceTime(timing.ElectionTimeout)
-	f.deliverMessage(outsiderID, &protocol.RecordWatermarks{Watermarks: []protocol.Watermark{{Replica: localID, Sequence: 1 << 40}}})
+	f.deliverMessage(nonMemberID, &protocol.RecordWatermarks{Watermarks: []protocol.Watermark{{Replica: localID, Sequence: 1 << 40}}})
 	var violation error
 	if f.GetReplica(0).isDisqualified {
 		violation = errors.New("a peer outside the group has disqualified a replica")
@@ -203,7 +203,7 @@ func TestEmptyReplicaAcceptsOnlyTheSnapshotOfAWitness(t *testing.T) {
 	early := newAppend(leaderTerm, raftpb.EntryNormal, nil)
 	early.Index, early.LogTerm, early.Entries[0].Index = new(uint64(0)), new(uint64(0)), new(uint64(1))
 	f.deliverMessage(leaderID, &protocol.RaftBatch{Packets: []protocol.RaftPacket{{Group: group, Message: f.encodeRaftMessage(leaderID, id, early)}}})
-	for _, sender := range []protocol.PeerID{outsiderID, leaderID} {
+	for _, sender := range []protocol.PeerID{nonMemberID, leaderID} {
 		members := []protocol.Member{{Peer: sender, Replica: protocol.ReplicaID(sender)}, {Peer: localID, Replica: id, IsLearner: true}}
 		state := newBootstrapState(id, ledger.New(protocol.GroupConfig{Group: group, Position: BootstrapIndex, Members: members}))
 		snapshot, err := raftStorage{state}.Snapshot()

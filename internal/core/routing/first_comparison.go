@@ -30,45 +30,45 @@ func (v *viewer) newProgressCheck() func() bool {
 
 // heldResponse has arrived during the first comparison.
 type heldResponse struct {
-	isHint func() bool
-	judge  func() // Nil once it has run.
+	isHint   func() bool
+	evaluate func() // Nil once it has run.
 }
 
-func (h *heldResponse) runJudge() {
-	if judge := h.judge; judge != nil {
-		h.judge = nil
-		judge()
+func (h *heldResponse) runEvaluation() {
+	if evaluate := h.evaluate; evaluate != nil {
+		h.evaluate = nil
+		evaluate()
 	}
 }
 
-// awaitFirstComparison runs judge once isHint holds, or the comparison with which a client starts is not running. The confirmations
-// of that one usually confirm a response that arrives meanwhile, which would otherwise need a second comparison.
-func (v *viewer) awaitFirstComparison(isHint func() bool, judge func()) {
+// awaitFirstComparison runs evaluate once isHint holds, or the comparison with which a client starts is not running. The confirmations
+// of that one usually cover a response that arrives meanwhile, which would otherwise need a second comparison.
+func (v *viewer) awaitFirstComparison(isHint func() bool, evaluate func()) {
 	if v.hasView || !v.isComparing || isHint() {
-		judge()
+		evaluate()
 		return
 	}
-	held := &heldResponse{isHint, judge}
+	held := &heldResponse{isHint, evaluate}
 	v.comparison.heldResponses = append(v.comparison.heldResponses, held)
-	v.runningWaiters = append(v.runningWaiters, func(error) { held.runJudge() })
+	v.runningWaiters = append(v.runningWaiters, func(error) { held.runEvaluation() })
 }
 
-// AwaitFirstComparison runs judge at once, unless that comparison is running. A holder that a hint has named can answer before its end.
-func (r *Router) AwaitFirstComparison(judge func()) {
-	r.viewer.awaitFirstComparison(func() bool { return false }, judge)
+// AwaitFirstComparison runs evaluate at once, unless that comparison is running. A holder that a hint has named can answer before its end.
+func (r *Router) AwaitFirstComparison(evaluate func()) {
+	r.viewer.awaitFirstComparison(func() bool { return false }, evaluate)
 }
 
 // releaseHints follows each view.
 func (p *viewPoll) releaseHints() {
 	for _, held := range p.heldResponses {
 		if held.isHint() {
-			held.runJudge()
+			held.runEvaluation()
 		}
 	}
 }
 
 // isEarlyHint reports whether a response of source only names a holder, which a client may ask before its first comparison has ended.
-// AcceptLocation judges that holder's reply, so no answer depends on the hint. The request tells the holder an object ID, though,
+// AcceptLocation evaluates that holder's reply, so no answer depends on the hint. The request tells the holder an object ID, though,
 // and a revoked one may be in hostile hands. So the hint must come from a connected peer, which would know of that revocation,
 // and the comparison must lack only the confirmations of its views.
 func (v *viewer) isEarlyHint(source protocol.PeerID, request *protocol.GroupRequest, response *protocol.GroupResponse) bool {

@@ -18,7 +18,7 @@ func (r *Router) AcceptLocation(group protocol.GroupID, location protocol.Locati
 	return r.checkGeneration(group, location.Generation)
 }
 
-// NeedsComparison reports whether AcceptLocation cannot judge location before another comparison of views has ended.
+// NeedsComparison reports whether AcceptLocation cannot evaluate location before another comparison of views has ended.
 func (r *Router) NeedsComparison(group protocol.GroupID, location protocol.Location, requestedAt reactor.Instant) bool {
 	return !r.viewer.isViewFresh(r.viewer.getRequiredStart(group, location.IsIsolated, requestedAt))
 }

@@ -46,7 +46,7 @@ func (r *repairer) advanceLearner(learner protocol.Member, voters voterSet, isNe
 		isNeeded && isStalled && r.recruiting.blockedLearnerCount >= maxBlockedLearnerCount
 	switch {
 	case r.getRemovalReason(learner) != removalReasonNone || r.leader.GetIdleDuration(learner) > r.reactor.ScaleTimeout(learnerTimeout):
-		// A peer whose disk is full falls unresponsive when it writes the snapshot, and keeps the fewest replicas.
+		// A peer whose disk is full stops responding when it writes the snapshot, and keeps the fewest replicas.
 		r.removeLearner(learner)
 	// A group with too few voters refuses every handoff.
 	case isCaughtUp && (copyCount == 0 || len(voters) < protocol.MinVoterCount):

@@ -63,7 +63,7 @@ func (b *backend) explainConflict(ctx context.Context, name string, cause error)
 		return b.guard.RefuseWrite(&current.guarded)
 	}
 	if current.sourceName == name {
-		if record, err := b.client.StatRecord(ctx, name); err == nil && current.readConditions.evaluate(&record) != "" {
+		if record, err := b.client.StatRecord(ctx, name); err == nil && current.readConditions.checkRecord(&record) != "" {
 			return gofakes3.ErrorMessage(gofakes3.ErrPreconditionFailed, "the source no longer satisfies its conditions")
 		}
 	}
@@ -93,8 +93,8 @@ func takeReadConditions(header http.Header, prefix string) readConditions {
 	return conditions
 }
 
-// evaluate returns ErrPreconditionFailed, ErrNotModified, or "" if the conditions hold. No unreadable document is "not modified".
-func (c readConditions) evaluate(record *client.Record) gofakes3.ErrorCode {
+// checkRecord returns ErrPreconditionFailed, ErrNotModified, or "" if the conditions hold. No unreadable document is "not modified".
+func (c readConditions) checkRecord(record *client.Record) gofakes3.ErrorCode {
 	modifiedAt := record.ModifiedAt.Truncate(time.Second)
 	switch {
 	case c.ifMatch != "" && !matchVersion(c.ifMatch, &record.Info),

@@ -34,7 +34,7 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 // checkRecord returns an object without contents, or the error of a read condition.
 func (c *call) checkRecord(key string, record *client.Record) (*gofakes3.Object, error) {
 	info := c.guarded.DescribeObject(record)
-	object, code := describeObject(key, &info), c.readConditions.evaluate(record)
+	object, code := describeObject(key, &info), c.readConditions.checkRecord(record)
 	if c.operation == getObject || c.operation == headObject {
 		c.etag = info.GetETag()
 	} else if code != "" {
@@ -65,7 +65,7 @@ func (b *backend) GetObject(ctx context.Context, bucket, key string, byteRange *
 	}
 	if current.readConditions.ifNoneMatch != "" {
 		// The holder confirms its copy, but sends none of it. Any other result is left to the read.
-		if record, err := b.client.Stat(ctx, joinName(bucket, key)); err == nil && current.readConditions.evaluate(&record) == gofakes3.ErrNotModified {
+		if record, err := b.client.Stat(ctx, joinName(bucket, key)); err == nil && current.readConditions.checkRecord(&record) == gofakes3.ErrNotModified {
 			return current.checkRecord(key, &record)
 		} else if err != nil && client.GetCode(err) != client.CodeUnrecovered { // A copy may be readable before its attributes are restored.
 			return nil, b.convertReadError(ctx, bucket, err)

@@ -192,7 +192,7 @@ type ReportBasis struct {
 	revision, alertClearCount uint64
 }
 
-// GetReportBasis returns the argument with which IsReportCurrent judges IsEmpty.
+// GetReportBasis returns the argument with which IsReportCurrent evaluates IsEmpty.
 func (p *Peer) GetReportBasis() ReportBasis { return p.reportBasis }
 
 // GetMovableOverdueCount returns the number of overdue documents that are not damaged.

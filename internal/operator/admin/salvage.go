@@ -18,7 +18,7 @@ type SalvageResult struct {
 	SalvagedCount uint64          `json:"salvaged_count"`
 	// AdoptedCount of the salvaged copies had no record. They have no name until their groups' recovery runs again.
 	AdoptedCount int `json:"adopted_count"`
-	// KeptCount copies stay on the revoked peer, because they are damaged or their groups cannot judge them.
+	// KeptCount copies stay on the revoked peer, because they are damaged or their groups cannot evaluate them.
 	KeptCount int `json:"kept_count"`
 	// RecordedCount records and kept versions still name the revoked peer, for example because it cannot read their labels.
 	RecordedCount int64 `json:"recorded_count"`

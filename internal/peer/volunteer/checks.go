@@ -69,7 +69,7 @@ func (d Diagnosis) GetVerdict() health.Verdict {
 	return health.NewVerdict("this peer passes every check", findings)
 }
 
-// CopyCheck selects how Diagnose judges the copies.
+// CopyCheck selects how Diagnose evaluates the copies.
 type CopyCheck bool
 
 // The kinds of CopyCheck.

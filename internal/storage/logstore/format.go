@@ -66,7 +66,7 @@ func newFileHeader(records [][]byte) fileHeader {
 	return header
 }
 
-func (h fileHeader) encode() []byte {
+func (h fileHeader) encodeHeader() []byte {
 	encoded := binary.LittleEndian.AppendUint32([]byte(magic), formatVersion)
 	encoded = binary.LittleEndian.AppendUint64(encoded, h.salt)
 	encoded = binary.LittleEndian.AppendUint64(encoded, h.baseSize)

@@ -249,7 +249,7 @@ func (l *Log) writeFile(records [][]byte) error {
 func writeRecords(file io.Writer, header fileHeader, records [][]byte) error {
 	// A bufio.Writer retains its first error and returns it from Flush.
 	writer := bufio.NewWriterSize(file, 64<<10)
-	_, _ = writer.Write(header.encode())
+	_, _ = writer.Write(header.encodeHeader())
 	offset := int64(sectorSize)
 	for _, record := range records {
 		frameSize := getFrameSize(len(record))

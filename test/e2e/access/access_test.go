@@ -203,18 +203,18 @@ func TestOnlyThePartiesActOnAnObjectOrTransfer(t *testing.T) {
 	c.PutDocuments(documents)
 	holder, witness := c.GetHolder("bucket/document"), c.witnesses[0]
 	others := slices.DeleteFunc(slices.Clone(c.nonWitnesses), func(peer *testcluster.Peer) bool { return peer == holder })
-	receiver, sender, outsider := others[0], c.loadPeerCaller(holder), c.loadPeerCaller(others[1])
+	receiver, sender, unrelatedCaller := others[0], c.loadPeerCaller(holder), c.loadPeerCaller(others[1])
 	reader, writer := c.inviteClient(protocol.RoleReader, time.Hour), c.loadProfileCaller(c.GetClientProfilePath())
 	query := &protocol.GetRecord{Object: c.StatDocument("bucket/document").ObjectID}
 	before := reader.getReply(witness, groupPath, query).(*protocol.Record)
 	label, copies := before.Label, []protocol.CopyRef{before.Label.GetRef()}
 
-	outsider.expectCode(holder, dataPath, &protocol.ReadRequest{Object: label.Object, Length: -1}, protocol.CodeDenied)
-	outsider.expectCode(witness, groupPath, &protocol.ReportDamage{Damage: protocol.CodeMissing, Copies: copies}, protocol.CodeOK)
-	outsider.expectCode(receiver, dataPath, &protocol.StreamHeader{Purpose: protocol.PurposeStore}, protocol.CodeDenied)
+	unrelatedCaller.expectCode(holder, dataPath, &protocol.ReadRequest{Object: label.Object, Length: -1}, protocol.CodeDenied)
+	unrelatedCaller.expectCode(witness, groupPath, &protocol.ReportDamage{Damage: protocol.CodeMissing, Copies: copies}, protocol.CodeOK)
+	unrelatedCaller.expectCode(receiver, dataPath, &protocol.StreamHeader{Purpose: protocol.PurposeStore}, protocol.CodeDenied)
 	writer.expectCode(receiver, dataPath, &protocol.StreamHeader{Purpose: protocol.PurposeRotation}, protocol.CodeDenied)
 	handoff := &protocol.PrepareHandoff{Receiver: receiver.ID, Copies: copies}
-	if codes := outsider.getReply(witness, groupPath, handoff).(*protocol.Prepared).Codes; codes[0] != protocol.CodeNotHolder {
+	if codes := unrelatedCaller.getReply(witness, groupPath, handoff).(*protocol.Prepared).Codes; codes[0] != protocol.CodeNotHolder {
 		t.Errorf("a handoff by a peer that is not the holder has code %s", codes[0])
 	}
 
@@ -225,9 +225,9 @@ func TestOnlyThePartiesActOnAnObjectOrTransfer(t *testing.T) {
 		transfer := sender.getReply(witness, groupPath, handoff).(*protocol.Prepared).Transfer
 		commit := &protocol.Commit{Transfer: transfer, Objects: []protocol.VerifiedObject{{Object: label.Object, Digest: label.Digest}}}
 		codes = []protocol.Code{
-			getReplyCode(outsider.getReply(witness, groupPath, commit)),
+			getReplyCode(unrelatedCaller.getReply(witness, groupPath, commit)),
 			getReplyCode(sender.getReply(witness, groupPath, commit)),
-			getReplyCode(outsider.getReply(witness, groupPath, &protocol.Abort{Transfer: transfer})),
+			getReplyCode(unrelatedCaller.getReply(witness, groupPath, &protocol.Abort{Transfer: transfer})),
 			getReplyCode(writer.getReply(witness, groupPath, &protocol.Abort{Transfer: transfer})),
 		}
 		if sender.getReply(witness, groupPath, handoff).(*protocol.Prepared).Transfer != transfer {
@@ -239,7 +239,7 @@ func TestOnlyThePartiesActOnAnObjectOrTransfer(t *testing.T) {
 		t.Errorf("commits and aborts by others have the codes %v, expected only denied", codes)
 	}
 
-	for _, caller := range []*rawCaller{outsider, reader} {
+	for _, caller := range []*rawCaller{unrelatedCaller, reader} {
 		for _, target := range c.witnesses {
 			forwarded := &protocol.GroupRequest{Origin: writer.Caller, Body: protocol.Operation{Message: &protocol.Delete{Object: label.Object}}}
 			caller.expectCode(target, controlPath, forwarded, protocol.CodeNotWitness)
@@ -254,10 +254,10 @@ func TestOnlyThePartiesActOnAnObjectOrTransfer(t *testing.T) {
 func TestOnlyWitnessesActOnAReplica(t *testing.T) {
 	t.Parallel()
 	c := startAccessCluster(t)
-	outsider, administrator := c.loadPeerCaller(c.nonWitnesses[0]), c.loadProfileCaller(c.GetAdminProfilePath())
-	outsider.expectCode(c.nonWitnesses[1], controlPath, &protocol.CopyNotification{}, protocol.CodeDenied)
-	outsider.expectCode(c.nonWitnesses[1], controlPath, &protocol.ProbeMembership{}, protocol.CodeDenied)
-	outsider.expectCode(c.nonWitnesses[1], controlPath, &protocol.CreateReplica{}, protocol.CodeDenied)
+	unrelatedCaller, administrator := c.loadPeerCaller(c.nonWitnesses[0]), c.loadProfileCaller(c.GetAdminProfilePath())
+	unrelatedCaller.expectCode(c.nonWitnesses[1], controlPath, &protocol.CopyNotification{}, protocol.CodeDenied)
+	unrelatedCaller.expectCode(c.nonWitnesses[1], controlPath, &protocol.ProbeMembership{}, protocol.CodeDenied)
+	unrelatedCaller.expectCode(c.nonWitnesses[1], controlPath, &protocol.CreateReplica{}, protocol.CodeDenied)
 	for _, witness := range c.witnesses {
 		replica := administrator.getReply(witness, controlPath, &protocol.PollReplica{}).(*protocol.ReplicaState).Replica
 		// From a witness, either the heartbeat or the watermark would retire the replica.
@@ -266,12 +266,12 @@ func TestOnlyWitnessesActOnAReplica(t *testing.T) {
 		})
 		testassert.RequireNoError(t, err)
 		marks := []protocol.Watermark{{Replica: replica, Sequence: math.MaxUint64}}
-		outsider.getReply(witness, controlPath, &protocol.RaftBatch{Packets: []protocol.RaftPacket{{Message: heartbeat, Watermarks: marks}}})
-		outsider.getReply(witness, controlPath, &protocol.RecordWatermarks{Watermarks: marks})
+		unrelatedCaller.getReply(witness, controlPath, &protocol.RaftBatch{Packets: []protocol.RaftPacket{{Message: heartbeat, Watermarks: marks}}})
+		unrelatedCaller.getReply(witness, controlPath, &protocol.RecordWatermarks{Watermarks: marks})
 		if state := administrator.getReply(witness, controlPath, &protocol.PollReplica{}).(*protocol.ReplicaState); state.IsRetired || state.Term >= 1000 {
 			t.Errorf("messages of a peer outside the group changed replica %+v", state)
 		}
-		outsider.expectCode(witness, controlPath, &protocol.SnapshotChunk{Replica: replica}, protocol.CodeDenied)
+		unrelatedCaller.expectCode(witness, controlPath, &protocol.SnapshotChunk{Replica: replica}, protocol.CodeDenied)
 	}
 }
 

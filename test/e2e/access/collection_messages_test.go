@@ -177,7 +177,7 @@ func TestParityRevealsNothingOutsideTheScope(t *testing.T) {
 	records := c.fetchRecords(stored)
 	own, others := records[:len(records)/2], records[len(records)/2:]
 	profilePath := harness.InviteToCollections(t, c.Cluster, protocol.RoleReader, "letters").Path
-	reader, outsider := c.loadProfileCaller(profilePath), c.loadProfileCaller(harness.InviteToCollections(t, c.Cluster, protocol.RoleReader, "empty").Path)
+	reader, unrelatedCaller := c.loadProfileCaller(profilePath), c.loadProfileCaller(harness.InviteToCollections(t, c.Cluster, protocol.RoleReader, "empty").Path)
 
 	writer := c.loadProfileCaller(harness.InviteToCollections(t, c.Cluster, protocol.RoleWriter, "letters").Path)
 	isAlias := func(shard protocol.ShardLocation) bool { return shard.Label.Object.IsMemberAlias() }
@@ -200,7 +200,7 @@ func TestParityRevealsNothingOutsideTheScope(t *testing.T) {
 		if isAlias(shard) || shard.Label.Object.IsParity() {
 			request := &protocol.ColumnRequest{Columns: []protocol.ColumnRef{{Stripe: stripe.ID, Object: shard.Label.Object}}, Length: -1}
 			reader.expectCode(c.GetPeer(shard.Holder), dataPath, request, protocol.CodeOK)
-			outsider.expectCode(c.GetPeer(shard.Holder), dataPath, request, protocol.CodeDenied)
+			unrelatedCaller.expectCode(c.GetPeer(shard.Holder), dataPath, request, protocol.CodeDenied)
 		}
 		if isAlias(shard) {
 			reader.expectCode(c.GetPeer(shard.Holder), dataPath, &protocol.ReadRequest{Object: shard.Label.Object, Length: -1}, protocol.CodeDenied)

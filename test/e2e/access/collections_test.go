@@ -144,7 +144,7 @@ func TestConcurrentCreationsAndAnEarlierKeyBackupKeepEveryCollection(t *testing.
 	cluster := startCollectionCluster(t)
 	backup, passphrase := filepath.Join(t.TempDir(), "keys.age"), harness.WriteInputFile(t, "passphrase", "correct horse battery")
 	cluster.RunCommand("keys", "backup", "--out", backup, "--passphrase-file", passphrase).ExpectExitCode(0)
-	colleague := harness.InviteProfile(t, cluster, "admin").Path
+	otherProfilePath := harness.InviteProfile(t, cluster, "admin").Path
 	var creations sync.WaitGroup
 	for _, name := range []string{"letters", "photos", "maps", "maps"} {
 		creations.Go(func() { cluster.RunCommand("collection", "create", name) })
@@ -155,7 +155,7 @@ func TestConcurrentCreationsAndAnEarlierKeyBackupKeepEveryCollection(t *testing.
 		t.Fatalf("the collections are %+v, expected 3", collections)
 	}
 	documents := testcluster.Documents{"letters/a": []byte("1"), "photos/a": []byte("2"), "maps/a": []byte("3")}
-	harness.PutWithClient(t, cluster.OpenClient(colleague, client.Options{}), documents)
+	harness.PutWithClient(t, cluster.OpenClient(otherProfilePath, client.Options{}), documents)
 
 	restored := t.TempDir()
 	cluster.RunCommand("keys", "restore", "--in", backup, "--dir", restored, "--passphrase-file", passphrase).ExpectExitCode(0)

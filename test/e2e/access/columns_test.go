@@ -53,7 +53,7 @@ func TestOnlyTheEncoderOfAPendingDerivationGetsKeysAndColumns(t *testing.T) {
 	member, witness := work.Jobs[0].Stripe.Shards[0], c.witnesses[0]
 	holder := c.GetPeer(member.Holder)
 	others := slices.DeleteFunc(slices.Clone(c.nonWitnesses), func(peer *testcluster.Peer) bool { return peer == holder || peer.ID == pending.Receiver })
-	encoder, outsider, source := c.loadPeerCaller(c.GetPeer(pending.Receiver)), c.loadPeerCaller(others[0]), c.loadPeerCaller(holder)
+	encoder, unrelatedCaller, source := c.loadPeerCaller(c.GetPeer(pending.Receiver)), c.loadPeerCaller(others[0]), c.loadPeerCaller(holder)
 	columns := []protocol.ColumnRef{{Stripe: work.Jobs[0].Stripe.ID, Object: member.Label.Object}}
 	request := &protocol.ColumnRequest{Transfer: pending.ID, Columns: columns, Length: -1}
 	confirmation := &protocol.ConfirmColumns{Requester: encoder.Caller, Transfer: pending.ID, Columns: columns}
@@ -64,20 +64,20 @@ func TestOnlyTheEncoderOfAPendingDerivationGetsKeysAndColumns(t *testing.T) {
 	if header, isHeader := encoder.getReply(others[0], dataPath, request).(*protocol.ColumnHeader); !isHeader || header.Holder != holder.ID || header.Length != 0 {
 		t.Errorf("another peer sends the header %+v, expected a redirect to %s", header, holder.ID)
 	}
-	for caller, expected := range map[*rawCaller]protocol.MemberKey{source: member.Key, outsider: {}} {
+	for caller, expected := range map[*rawCaller]protocol.MemberKey{source: member.Key, unrelatedCaller: {}} {
 		if actual := caller.getReply(witness, groupPath, confirmation).(*protocol.ColumnGrants).Grants[0].Key; actual != expected || member.Key == (protocol.MemberKey{}) {
 			t.Errorf("peer %s gets the wrong key; the holder is %s", caller.ID, holder.ID)
 		}
 	}
-	outsider.expectCode(witness, groupPath, &protocol.GetDerivation{Transfer: pending.ID}, protocol.CodeDenied)
-	outsider.expectCode(witness, groupPath, &protocol.Commit{Transfer: pending.ID, Objects: []protocol.VerifiedObject{{Object: work.Jobs[0].Outputs[0].Object}}}, protocol.CodeDenied)
-	outsider.expectCode(witness, groupPath, &protocol.Abort{Transfer: pending.ID}, protocol.CodeDenied)
-	outsider.expectCode(holder, dataPath, request, protocol.CodeUnreachable) // The holder passes on the group's denial.
-	outsider.expectCode(holder, dataPath, &protocol.ColumnRequest{Columns: columns, Length: -1}, protocol.CodeDenied)
-	outsider.expectCode(others[1], dataPath, &protocol.StreamHeader{Purpose: protocol.PurposeDerivation, Transfer: pending.ID, Labels: work.Jobs[0].Outputs}, protocol.CodeDenied)
+	unrelatedCaller.expectCode(witness, groupPath, &protocol.GetDerivation{Transfer: pending.ID}, protocol.CodeDenied)
+	unrelatedCaller.expectCode(witness, groupPath, &protocol.Commit{Transfer: pending.ID, Objects: []protocol.VerifiedObject{{Object: work.Jobs[0].Outputs[0].Object}}}, protocol.CodeDenied)
+	unrelatedCaller.expectCode(witness, groupPath, &protocol.Abort{Transfer: pending.ID}, protocol.CodeDenied)
+	unrelatedCaller.expectCode(holder, dataPath, request, protocol.CodeUnreachable) // The holder passes on the group's denial.
+	unrelatedCaller.expectCode(holder, dataPath, &protocol.ColumnRequest{Columns: columns, Length: -1}, protocol.CodeDenied)
+	unrelatedCaller.expectCode(others[1], dataPath, &protocol.StreamHeader{Purpose: protocol.PurposeDerivation, Transfer: pending.ID, Labels: work.Jobs[0].Outputs}, protocol.CodeDenied)
 	c.loadProfileCaller(c.GetAdminProfilePath()).expectCode(holder, dataPath, request, protocol.CodeDenied)
 	// A hint makes no peer an encoder, and cannot end the transfer.
-	outsider.expectCode(others[1], controlPath, &protocol.StartDerivation{Transfer: pending.ID}, protocol.CodeOK)
+	unrelatedCaller.expectCode(others[1], controlPath, &protocol.StartDerivation{Transfer: pending.ID}, protocol.CodeOK)
 	if again, _ := c.findDerivation(); again.ID != pending.ID {
 		t.Fatalf("transfer %d has ended, so the refusals prove nothing", pending.ID)
 	}

@@ -21,7 +21,7 @@ func TestDelegationGivesOneGathererOneQueryWithTheRightsOfItsSigner(t *testing.T
 	t.Parallel()
 	c := startAccessCluster(t)
 	c.PutDocuments(testcluster.Documents{"bucket/document": []byte("contents")})
-	target, gatherer, outsider := c.witnesses[0], c.loadPeerCaller(c.nonWitnesses[0]), c.loadPeerCaller(c.nonWitnesses[1])
+	target, gatherer, unrelatedCaller := c.witnesses[0], c.loadPeerCaller(c.nonWitnesses[0]), c.loadPeerCaller(c.nonWitnesses[1])
 	reader, administrator := c.inviteClient(protocol.RoleReader, time.Hour), c.loadProfileCaller(c.GetAdminProfilePath())
 	signWith := func(signer *rawCaller, change func(*protocol.Delegation)) *protocol.DelegatedRequest {
 		delegation := protocol.Delegation{Gatherer: gatherer.ID, SignedAt: protocol.NewTimestamp(time.Now())}
@@ -44,7 +44,7 @@ func TestDelegationGivesOneGathererOneQueryWithTheRightsOfItsSigner(t *testing.T
 		}
 		return nil
 	})
-	outsider.expectCode(target, controlPath, valid, protocol.CodeInvalid)
+	unrelatedCaller.expectCode(target, controlPath, valid, protocol.CodeInvalid)
 	administrator.expectCode(c.nonWitnesses[0], controlPath, &protocol.GatherRecords{Delegation: valid.Delegation}, protocol.CodeDenied)
 
 	changed, askForStatus := *valid, func(d *protocol.Delegation) { d.IsForPeerStatus = true }

@@ -194,8 +194,8 @@ func TestDocumentIsNotLostWhileAbsentPeersHaveItsShards(t *testing.T) {
 	cluster, documents := testcluster.Start(t, harness.GetParityOptions()), testcluster.Documents{"letters/june": []byte("Dear Ada")}
 	harness.StoreProtectedDocuments(t, cluster, documents)
 	holder := cluster.GetHolder("letters/june")
-	sleepers := slices.DeleteFunc(listParityHolders(t, cluster), func(peer *testcluster.Peer) bool { return peer == holder })
-	harness.KillEachPeer(sleepers)
+	sleepingPeers := slices.DeleteFunc(listParityHolders(t, cluster), func(peer *testcluster.Peer) bool { return peer == holder })
+	harness.KillEachPeer(sleepingPeers)
 	harness.KillAndRevokePeers(cluster, holder)
 	harness.ExpectOutputText(t, cluster.RunCommand("stat", "letters/june", "--json").Stdout, `"damage":"holder_unreachable"`)
 	cluster.WaitUntil("the group has noticed the absences", func(ctx context.Context) error {
@@ -212,7 +212,7 @@ func TestDocumentIsNotLostWhileAbsentPeersHaveItsShards(t *testing.T) {
 		}
 	}
 	harness.ExpectOutputText(t, cluster.RunCommand("stat", "letters/june", "--json").Stdout, `"damage":"holder_unreachable"`)
-	harness.StartEachPeer(cluster, sleepers)
+	harness.StartEachPeer(cluster, sleepingPeers)
 	harness.WaitForExitCode(t, cluster, 0, "verify", "letters")
 }
 

@@ -41,7 +41,7 @@ func listWithNewSession(t *testing.T, cluster *testcluster.Cluster, timeout time
 	return damages, askedCount, err
 }
 
-func TestGatherersListForAClientWhichJudgesEachFaultItself(t *testing.T) {
+func TestGatherersListForAClientWhichClassifiesEachFaultItself(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{GroupCount: protocol.MinGatherTargetCount, PausesRotation: true})
 	documents := testcluster.GenerateDocuments("letters/1921", 25, 10)

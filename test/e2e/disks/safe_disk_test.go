@@ -143,7 +143,7 @@ func TestRevokedPeerKeepsBytesWhoseLabelsReadAsZeros(t *testing.T) {
 	harness.RunOnPeerDirectory(cluster, holder, "danger", "--wait", "--timeout", "15s").ExpectExitCode(4)
 }
 
-func TestDiscardErasesUnlabelledBytesThatNoGroupCanJudge(t *testing.T) {
+func TestDiscardErasesUnlabelledBytesThatNoGroupCanClassify(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 1, PausesRotation: true})
 	peer := harness.ListNonWitnesses(cluster)[0]

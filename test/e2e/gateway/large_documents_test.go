@@ -97,10 +97,10 @@ func TestVideoPassesUnderRotationAndKills(t *testing.T) {
 	}
 	killCount := 0
 	stopKills := cluster.RepeatInBackground(1, 5*time.Second, func(context.Context, int) {
-		victim := cluster.GetPeers()[rand.IntN(len(cluster.GetPeers()))]
-		victim.Kill()
+		faultTarget := cluster.GetPeers()[rand.IntN(len(cluster.GetPeers()))]
+		faultTarget.Kill()
 		time.Sleep(3 * time.Second) // The length of the fault.
-		cluster.StartPeer(victim)
+		cluster.StartPeer(faultTarget)
 		killCount++
 	})
 	for seed, transfer := range []struct {

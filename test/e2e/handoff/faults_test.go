@@ -57,6 +57,6 @@ func startRecordedReads(c *testcluster.Cluster, recorder *history.Recorder, name
 		if worker < len(peers) {
 			options.ViaPeer = peers[worker].ID
 		}
-		_ = recorder.Get(ctx, reader, name, options) // The recorder judges the error.
+		_ = recorder.Get(ctx, reader, name, options) // The recorder evaluates the error.
 	})
 }

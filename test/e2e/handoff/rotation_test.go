@@ -75,7 +75,7 @@ func startMixedOperations(c *testcluster.Cluster, recorder *history.Recorder, na
 	// A short timeout keeps the workers from waiting out each outage, and so produces unknown outcomes.
 	writer, generators := c.OpenClient(c.GetClientProfilePath(), client.Options{Timeout: time.Second}), newGenerators(8)
 	return c.RepeatInBackground(len(generators), 10*time.Millisecond, func(ctx context.Context, worker int) {
-		// The recorder judges the errors.
+		// The recorder evaluates the errors.
 		switch name, draw := names[generators[worker].IntN(len(names))], generators[worker].IntN(10); {
 		case draw < 6:
 			_ = recorder.Get(ctx, writer, name, client.GetOptions{})

@@ -64,8 +64,8 @@ func startMassLoss(t *testing.T) *massLoss {
 	witnesses := loss.witnesses[0]
 	others := slices.DeleteFunc(slices.Clone(loss.GetPeers()), func(peer *testcluster.Peer) bool { return slices.Contains(witnesses, peer) })
 	rand.Shuffle(len(others), func(left, right int) { others[left], others[right] = others[right], others[left] })
-	victims := slices.Concat(witnesses[:3], others)
-	loss.lost, loss.asleep = victims[:*massLossLostCount], victims[*massLossLostCount:][:*massLossAsleepCount]
+	faultTargets := slices.Concat(witnesses[:3], others)
+	loss.lost, loss.asleep = faultTargets[:*massLossLostCount], faultTargets[*massLossLostCount:][:*massLossAsleepCount]
 	loss.PausePeers(slices.Concat(loss.lost, loss.asleep)...)
 	for _, peer := range loss.lost {
 		peer.Kill()

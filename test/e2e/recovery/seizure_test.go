@@ -55,8 +55,8 @@ type raid struct {
 	listPath       string
 }
 
-// strikePeers names every second seized peer by its address, in a file as Windows saves it.
-func (r *raid) strikePeers() {
+// seizeAndStopPeers names every second seized peer by its address, in a file as Windows saves it.
+func (r *raid) seizeAndStopPeers() {
 	r.PausePeers(slices.Concat(r.seized, r.asleep)...)
 	list := "\ufeff# Seized on Monday\r\n"
 	for index, peer := range r.seized {
@@ -93,8 +93,8 @@ func (r *raid) expectRefusedReads(documents []admin.RecordedCopy) {
 	}
 }
 
-// wakeSleepers gives no further command. It waits until every group has finished its recovery and its rebuilds.
-func (r *raid) wakeSleepers() (lostCount int64) {
+// wakeSleepingPeers gives no further command. It waits until every group has finished its recovery and its rebuilds.
+func (r *raid) wakeSleepingPeers() (lostCount int64) {
 	for _, peer := range r.asleep {
 		r.ResumePeer(peer)
 	}
@@ -128,7 +128,7 @@ func TestRecoverRestoresGroupZeroBesideASleepingHolder(t *testing.T) {
 	slices.SortFunc(status.Holders, func(left, right protocol.HolderLoad) int { return int(right.ObjectCount - left.ObjectCount) })
 	r.seized, r.asleep = append([]*testcluster.Peer{r.GetPeer(status.Holders[0].Holder)}, r.GetWitnesses(0)[1:]...), []*testcluster.Peer{r.GetPeer(status.Holders[1].Holder)}
 	seizedCount, asleepCount := status.Holders[0].ObjectCount, status.Holders[1].ObjectCount
-	r.strikePeers()
+	r.seizeAndStopPeers()
 
 	report := r.runRecovery(4)
 	if len(report.RevokedPeers) != len(r.seized) || len(report.Risks) != len(riskFlags) || report.Groups[0].State != "planned" ||
@@ -151,7 +151,7 @@ func TestRecoverRestoresGroupZeroBesideASleepingHolder(t *testing.T) {
 	r.RunCommand("stat", "papers/absent").ExpectExitCode(3)
 
 	r.ResumeRotation()
-	if lostCount := r.wakeSleepers(); lostCount != 0 {
+	if lostCount := r.wakeSleepingPeers(); lostCount != 0 {
 		t.Fatalf("%d documents are lost, expected none", lostCount)
 	}
 	harness.ExpectWorkingArchive(t, r.Cluster, r.documents, r.seized...)
@@ -189,13 +189,13 @@ func TestRecoverSeparatesLostDocumentsFromThoseOfSleepingPeers(t *testing.T) {
 	}
 	r.RunCommand("recover").ExpectExitCode(2)
 
-	r.strikePeers()
+	r.seizeAndStopPeers()
 	report := r.runRecovery(0)
 	if !slices.Equal(listNames(report.Lost), lost) || !slices.Equal(listNames(report.Waiting), waiting) || len(report.Groups)+len(report.Risks) > 0 {
 		t.Fatalf("the report is %+v, expected %v as lost, %v as waiting, and no recovery", report, lost, waiting)
 	}
 	r.ExpectDocuments(r.selectDocumentsExcept(report.Lost, report.Waiting))
-	if lostCount := r.wakeSleepers(); lostCount != int64(len(lost)) {
+	if lostCount := r.wakeSleepingPeers(); lostCount != int64(len(lost)) {
 		t.Fatalf("status counts %d lost documents, expected %d", lostCount, len(lost))
 	}
 	expectedEnd := fmt.Sprintf("unreachable peer: 0\nLost documents: %d\n  %s\n", len(lost), strings.Join(lost, "\n  "))
@@ -204,8 +204,8 @@ func TestRecoverSeparatesLostDocumentsFromThoseOfSleepingPeers(t *testing.T) {
 	}
 }
 
-// chooseVictims takes most witnesses of group 0, and of group 1 so many that only its sleeping witness completes a majority. The others are random.
-func (r *raid) chooseVictims() {
+// chooseTargets takes most witnesses of group 0, and of group 1 so many that only its sleeping witness completes a majority. The others are random.
+func (r *raid) chooseTargets() {
 	first, second := r.GetWitnesses(0), r.GetWitnesses(1)
 	r.seized = first[:len(first)/2+1]
 	if second = slices.DeleteFunc(second, func(peer *testcluster.Peer) bool { return slices.Contains(first, peer) }); len(second) > len(first)/2 {
@@ -233,8 +233,8 @@ func TestRaidOnASixthOfThePeers(t *testing.T) {
 		delete(r.documents, name)
 	}
 	r.WaitForHandoffs(1, r.documents.ListNames()[:100]...)
-	r.chooseVictims()
-	r.strikePeers()
+	r.chooseTargets()
+	r.seizeAndStopPeers()
 
 	startedAt := time.Now()
 	report := r.runRecovery(0, riskFlags...)
@@ -247,9 +247,9 @@ func TestRaidOnASixthOfThePeers(t *testing.T) {
 	}
 	r.expectRefusedReads(report.Lost)
 
-	lostCount := r.wakeSleepers()
+	lostCount := r.wakeSleepingPeers()
 	report = r.runRecovery(0)
-	t.Logf("%s: the sleepers are back, every rebuild has ended, and %d of %d documents are lost", time.Since(startedAt), lostCount, len(r.documents))
+	t.Logf("%s: the sleeping peers are back, every rebuild has ended, and %d of %d documents are lost", time.Since(startedAt), lostCount, len(r.documents))
 	if int64(len(report.Lost)) != lostCount || len(report.Waiting) > 0 || float64(lostCount) > maxLostShare*float64(len(r.documents)) {
 		t.Errorf("the report has %d lost and %d waiting documents, expected status's %d, at most a share of %g, and none", len(report.Lost), len(report.Waiting), lostCount, maxLostShare)
 	}

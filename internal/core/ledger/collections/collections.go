@@ -73,7 +73,7 @@ func (t *Table) CheckItem(item *protocol.StoreItem, current *records.Object) pro
 	return protocol.CodeOK
 }
 
-// getLowestGeneration includes the chunks of a manifest, because a rotation judges a document by its own attributes.
+// getLowestGeneration includes the chunks of a manifest, because a rotation evaluates a document by its own attributes.
 // A chunk that a recovery has adopted without attributes has generation 0.
 func (t *Table) getLowestGeneration(item *protocol.StoreItem) protocol.KeyGeneration {
 	lowest := protocol.GetKeyGeneration(item.Attributes)

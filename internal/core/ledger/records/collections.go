@@ -6,7 +6,7 @@ import (
 	"custody/internal/protocol"
 )
 
-// collectionTotals has what the summaries need to judge each object by the epoch of its collection.
+// collectionTotals has what the summaries need to evaluate each object by the epoch of its collection.
 type collectionTotals struct {
 	states     protocol.CollectionSet
 	byteCounts map[protocol.CollectionID]int64

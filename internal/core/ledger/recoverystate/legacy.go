@@ -75,7 +75,7 @@ func (s *State) replayAdoption(label protocol.Label, command *protocol.Adopt, no
 	if !isAdoptable || !isInherited(s.ledger, label.Transfer) {
 		return protocol.CodeSuperseded
 	}
-	s.merge.interrupt()
+	s.merge.abandonMerge()
 	if target == nil {
 		target = table.InsertObject(protocol.Record{Label: label})
 	} else if target.Label.Version != label.Version {

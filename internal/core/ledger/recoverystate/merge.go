@@ -18,9 +18,9 @@ type mergeProgress struct {
 	cursor           protocol.ObjectID  // The start of the next page.
 }
 
-// interrupt makes the merging witness start again. A merge adds its horizons with its last page,
+// abandonMerge makes the merging witness start again. A merge adds its horizons with its last page,
 // so a new label between its pages could restore a version that an earlier page has removed.
-func (m *mergeProgress) interrupt() { m.replica = 0 }
+func (m *mergeProgress) abandonMerge() { m.replica = 0 }
 
 // AwaitWitnesses adds members of the preceding generation to the awaited ones. It must precede the generation's first command.
 func (s *State) AwaitWitnesses(witnesses []protocol.Member) {

@@ -96,7 +96,7 @@ func (s *State) addCopy(label protocol.Label, damage protocol.Code, commit proto
 		return protocol.CodeSuperseded
 	}
 	if !wasListed {
-		s.merge.interrupt()
+		s.merge.abandonMerge()
 	}
 	if current := table.FindObject(id); current != nil && current.Epoch == added.Epoch {
 		table.ReportCommit(protocol.Event{Object: id, Epoch: added.Epoch, EpochRecord: commit})
