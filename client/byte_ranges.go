@@ -60,7 +60,7 @@ func (d *rangeDamage) addFailure(failed ByteRange, failure error) {
 	} else {
 		d.ranges = append(d.ranges, failed)
 	}
-	if code := GetCode(failure); d.cause == nil || code == CodeSuperseded || IsLoss(code) && mayPass(d.cause) {
+	if code := GetCode(failure); d.cause == nil || code == CodeSuperseded || IsLoss(code) && mayBeTransient(d.cause) {
 		d.cause = failure
 	}
 }

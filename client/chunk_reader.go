@@ -95,8 +95,8 @@ func (s chunkSource) checkVersion(ctx context.Context) error {
 	return err
 }
 
-// mayPass reports whether a repetition of a read may succeed without any repair.
-func mayPass(err error) bool {
+// mayBeTransient reports whether a repetition of a read may succeed without any repair.
+func mayBeTransient(err error) bool {
 	code := GetCode(err)
 	return errors.Is(getErrorClass(err), ErrRefused) && !IsLoss(code) && code != CodeSuperseded && code != CodeUnrecovered
 }
@@ -144,7 +144,7 @@ func (r *chunkReader) Read(buffer []byte) (int, error) {
 			continue
 		}
 		err = r.explainFailure(r.ctx, r.spans[0], err)
-		if !mayPass(err) || r.noWait || time.Now().After(deadline) || concurrency.SleepFor(r.ctx, chunkRetryDelay) != nil || r.client.lifetime.Err() != nil {
+		if !mayBeTransient(err) || r.noWait || time.Now().After(deadline) || concurrency.SleepFor(r.ctx, chunkRetryDelay) != nil || r.client.lifetime.Err() != nil {
 			return 0, addContextError(r.ctx, newRangeError([]ByteRange{r.spans[0].ByteRange}, err))
 		}
 	}
@@ -254,7 +254,7 @@ func (r *chunkReader) verifySpans() error {
 		var isIncomplete, hasProgressed atomic.Bool
 		concurrency.VisitIndexes(context.WithoutCancel(r.ctx), len(r.spans), maxReadChunkCount, func(index int) {
 			span := r.spans[index]
-			if span.Length == 0 || failures[index] != nil && (!mayPass(failures[index]) || time.Now().After(deadline)) {
+			if span.Length == 0 || failures[index] != nil && (!mayBeTransient(failures[index]) || time.Now().After(deadline)) {
 				return
 			}
 			slot, err := r.quota.acquireBuffer(r.ctx) // It bounds the streams of many documents together.
@@ -272,7 +272,7 @@ func (r *chunkReader) verifySpans() error {
 			if failures[index] = r.explainFailure(r.ctx, span, err); err == nil {
 				r.spans[index].Length = 0
 				hasProgressed.Store(true)
-			} else if mayPass(failures[index]) {
+			} else if mayBeTransient(failures[index]) {
 				isIncomplete.Store(true)
 			}
 		})

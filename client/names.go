@@ -37,7 +37,8 @@ func newTooLargeError(size int64) error {
 }
 
 func newUnchunkedSizeError(size int64) error {
-	return classifyError(CodeInvalid, ErrTooLarge, "size is at least %d bytes, expected at most %d (256 MiB) until the administrator has run 'custody upgrade finalize'", size, protocol.MaxDocumentSize)
+	return classifyError(CodeInvalid, ErrTooLarge,
+		"size is at least %d bytes, expected at most %d (256 MiB) until the administrator has run 'custody upgrade finalize'", size, protocol.MaxDocumentSize)
 }
 
 // checkAccess returns the error of checkName, or CodeDenied if the profile has no keys for name.

@@ -163,7 +163,8 @@ func (a *application) printSeizureReport(report *seizureReport) (err error) {
 			printLine("Needs --%s", risk)
 		}
 	}
-	printLine("The seized disks are NOT SAFE: they have sealed copies of %d documents. Of those, %d are still being rebuilt, and are read through parity.", report.ExposedCount, report.RebuildingCount)
+	printLine("The seized disks are NOT SAFE: they have sealed copies of %d documents. Of those, %d are still being rebuilt, and are read through parity.",
+		report.ExposedCount, report.RebuildingCount)
 	if len(report.UncheckedGroups) > 0 {
 		printLine("The groups %v have no majority, so these counts and lists omit their documents.", report.UncheckedGroups)
 	}

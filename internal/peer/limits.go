@@ -48,7 +48,7 @@ func newLimitMonitor(p *Peer) *limitMonitor {
 	return m
 }
 
-// readUsage counts a month whose file is unreadable as used up, because any other guess could exceed the limit.
+// readUsage counts a month whose file is unreadable as used up, because any other assumption could exceed the limit.
 func readUsage(config Config, locked *datadir.Locked) allowance.Usage {
 	usage, err := locked.ReadTraffic()
 	if limit := config.Settings.MaxMonthlyTraffic; err != nil && limit > 0 {

@@ -6,7 +6,7 @@ import (
 
 // FormatVersion names a set of messages, log commands and stored formats. A build supports every version up to NewestFormat.
 //
-// Three places have one. A peer announces the newest that it supports in its directory record. The archive has a target,
+// Peers, the archive and groups each have one. A peer announces the newest that it supports in its directory record. The archive has a target,
 // which an OrderFormat raises. Each group has one in its ledger, which RaiseFormat raises once all its witnesses support the target.
 //
 // To add a version, append a constant above formatCount. To gate a message or command, add since to its registration.

@@ -88,7 +88,8 @@ func TestFrameCostsASmallMultipleOfItsSize(t *testing.T) {
 }
 
 func TestDeniedRequestIsNotDecoded(t *testing.T) {
-	senders := []Caller{{Role: RoleReader}, {Role: RoleAdministrator, Standing: CredentialRevoked}, {Role: RoleWriter, Standing: CredentialExpired}, {Role: RolePeer, Standing: CredentialRevoked}}
+	senders := []Caller{{Role: RoleReader}, {Role: RoleAdministrator, Standing: CredentialRevoked},
+		{Role: RoleWriter, Standing: CredentialExpired}, {Role: RolePeer, Standing: CredentialRevoked}}
 	visitLargeFrames(func(message Message, list reflect.Value, encoded []byte) {
 		for _, sender := range senders {
 			if Authorize(sender, message) == nil {

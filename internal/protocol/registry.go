@@ -95,7 +95,11 @@ var custodyRegistrations = []registration{
 }
 
 var registrationsByKind, registrationsByType = indexRegistrations(
-	slices.Concat(custodyRegistrations, collectionRegistrations, disputeRegistrations, gatherRegistrations, monitorRegistrations, formatRegistrations, parityRegistrations, uploadRegistrations, readRegistrations, viewRegistrations, directoryRegistrations, peerRegistrations, identityRegistrations, recoveryRegistrations, reachabilityRegistrations, membershipRegistrations))
+	slices.Concat(
+		custodyRegistrations, collectionRegistrations, disputeRegistrations, gatherRegistrations, monitorRegistrations, formatRegistrations,
+		parityRegistrations, uploadRegistrations, readRegistrations, viewRegistrations, directoryRegistrations, peerRegistrations,
+		identityRegistrations, recoveryRegistrations, reachabilityRegistrations, membershipRegistrations,
+	))
 
 func indexRegistrations(entries []registration) (map[kind]registration, map[reflect.Type]registration) {
 	byKind, byType := map[kind]registration{}, map[reflect.Type]registration{}

@@ -189,7 +189,7 @@ var holderMutations = []mutation{
 		original: "IsParity() && rebuildsDocument {", replacement: "IsParity() || rebuildsDocument {",
 	},
 	{
-		name: "repeated hint replaces the outputs", file: "core/holder/derivation.go", tests: "RepeatedHint",
+		name: "repeated hint replaces the outputs", file: "core/holder/derivation_admission.go", tests: "RepeatedHint",
 		original: " || r.hasReceived(start.Group, start.Transfer)", replacement: "",
 	},
 	{

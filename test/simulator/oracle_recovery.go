@@ -55,7 +55,8 @@ func (o *oracle) checkRecoveredGroup(state *groupState) {
 		case state.ledger.GetRecovery().IsAwaitingWitness() && !o.acceptsStale && (err == nil || err.Code != protocol.CodeUnrecovered):
 			o.cluster.failRun("the group awaits a witness, but answers for object %s with %+v, error %v", id, record.Label.GetRef(), err)
 		case !o.isProtected(object):
-		case err != nil && o.hasOpenDelete(id) && (isObsolete(state.ledger, object.newest.ref) || !object.exists && isKeptVersion(state.ledger, object.newest.ref) || isAbsent && o.isGivenUp(object)):
+		case err != nil && o.hasOpenDelete(id) &&
+			(isObsolete(state.ledger, object.newest.ref) || !object.exists && isKeptVersion(state.ledger, object.newest.ref) || isAbsent && o.isGivenUp(object)):
 			// A delete applied in this generation, or was in the survivor's log.
 			object.newest.isDeleted = true
 		case object.exists && object.record.Label.Version > object.newest.ref.Version && isKeptVersion(state.ledger, object.newest.ref):

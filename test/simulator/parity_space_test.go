@@ -136,7 +136,8 @@ func TestNewParityStaysWithinTwoThirdsOfTheStorage(t *testing.T) {
 			c.runOperations(1, func(cl *client, _ int, done func()) {
 				operations = cl.storeObjects(batch, spaceDocumentSize, false, done)
 			})
-			c.assertTrue(!slices.ContainsFunc(operations, func(op *operation) bool { return op.result != resultOK }), "a store has failed, although documents fill below %.2f of the storage", documentShare)
+			c.assertTrue(!slices.ContainsFunc(operations, func(op *operation) bool { return op.result != resultOK }),
+				"a store has failed, although documents fill below %.2f of the storage", documentShare)
 			c.RunFor(5 * time.Second)
 		}
 		parityCount := countKind(protocol.KindParity, c.hosts...)

@@ -26,7 +26,8 @@ func TestClearEndsOnlyTheAlertsThatItsSignerHasSeen(t *testing.T) {
 	for _, unseen := range []protocol.Order{
 		{Serial: 10, Kind: protocol.OrderAlert, Domain: "north"}, {Serial: 10, Kind: protocol.OrderAlert, Peers: []protocol.PeerID{1}},
 	} {
-		for _, table := range []*Table{createAlertTable(seen, clearing, unseen), createAlertTable(unseen, clearing, seen), createAlertTable(unseen, createAlertTable().createClearOrder(nil, "north"))} {
+		for _, table := range []*Table{createAlertTable(seen, clearing, unseen), createAlertTable(unseen, clearing, seen),
+			createAlertTable(unseen, createAlertTable().createClearOrder(nil, "north"))} {
 			if !table.Peers.IsAlerted(1) || table.Peers.IsEligible(1) {
 				t.Errorf("a clear order ended the alert %+v, which its signer had not seen", unseen)
 			}

@@ -8,7 +8,8 @@ import (
 )
 
 func TestStreamTakesTheSmallestReservationThatCoversIt(t *testing.T) {
-	reserved := reservations{{load{1, 300, 0, 0, 0}, 1, 0, 9}, {load{1, 200, 0, 0, 0}, 1, 0, 9}, {load{1, 100, 0, 0, 0}, 1, 0, 5}, {load{1, 150, 0, 0, 0}, 2, 0, 9}, {load{1, 150, 0, 0, 0}, 1, 7, 9}}
+	reserved := reservations{{load{1, 300, 0, 0, 0}, 1, 0, 9}, {load{1, 200, 0, 0, 0}, 1, 0, 9},
+		{load{1, 100, 0, 0, 0}, 1, 0, 5}, {load{1, 150, 0, 0, 0}, 2, 0, 9}, {load{1, 150, 0, 0, 0}, 1, 7, 9}}
 	expectEqual(t, "the release for a larger stream", reserved.releaseSmallest(1, 0, 301), false)
 	expectEqual(t, "the release", reserved.releaseSmallest(1, 0, 150), true)
 	expectEqual(t, "the total", reserved.getTotal(), load{4, 700, 0, 0, 0})

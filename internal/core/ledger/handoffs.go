@@ -83,7 +83,7 @@ func (l *Ledger) prepareDerivation(entry *protocol.LogEntry, command *protocol.P
 	return l.stripes.PrepareDerivation(transfers.NewDerivation(l.applied, entry, command.Encoder), l.route.Group, command)
 }
 
-// commitTransfer is the only place at which a handoff, a store or a derivation changes custody.
+// commitTransfer is the only function in which a handoff, a store or a derivation changes custody.
 func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Commit) protocol.Message {
 	pending := l.transfers.FindTransfer(command.Transfer)
 	if pending == nil {

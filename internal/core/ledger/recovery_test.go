@@ -16,7 +16,8 @@ func newDeleteLog(deletes []*protocol.Delete) (log UnconfirmedLog) {
 }
 
 func (f *fixture) beginGeneration(deletes ...*protocol.Delete) {
-	f.BeginGeneration(protocol.GroupConfig{Position: protocol.NewPosition(f.GetApplied().GetGeneration()+1, 1), Members: f.GetGroupConfig().Members}, f.GetApplied().GetGeneration(), newDeleteLog(deletes))
+	f.BeginGeneration(protocol.GroupConfig{Position: protocol.NewPosition(f.GetApplied().GetGeneration()+1, 1), Members: f.GetGroupConfig().Members},
+		f.GetApplied().GetGeneration(), newDeleteLog(deletes))
 }
 
 func (f *fixture) openGroup() { f.applyCommand(writer, &protocol.RecordProgress{OpensGroup: true}) }
@@ -136,7 +137,8 @@ func TestEpochsOfARebuiltGroupExceedThoseOfTheLostOne(t *testing.T) {
 	f.adoptLabel(peerB, newLabel("unrecorded", first+20, first+20))
 	f.openGroup()
 	f.storeObjects(peerC, "overwritten", "created")
-	for name, expected := range map[string]uint64{"recorded": recoverystate.EpochsPerGeneration + 1, "unrecorded": recoverystate.EpochsPerGeneration + 1, "overwritten": recoverystate.EpochsPerGeneration + 1, "created": 1} {
+	for name, expected := range map[string]uint64{"recorded": recoverystate.EpochsPerGeneration + 1,
+		"unrecorded": recoverystate.EpochsPerGeneration + 1, "overwritten": recoverystate.EpochsPerGeneration + 1, "created": 1} {
 		if actual := f.expectLookup(name, protocol.CodeOK).Epoch; actual != expected {
 			t.Errorf("%s is in epoch %d, expected %d", name, actual, expected)
 		}

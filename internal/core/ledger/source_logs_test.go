@@ -199,7 +199,8 @@ func findRepeatedWrite(l *Ledger, writes []protocol.Command) protocol.Command {
 		case *protocol.PrepareStore:
 			retry := *write
 			retry.Token = protocol.WriteToken{Request: protocol.RequestID{0, 0, 1}, Since: l.applied}
-			if prepared, isPrepared := applyNext(l, writer, &retry).(*protocol.Prepared); isPrepared && prepared.Codes[0] != protocol.CodeAlreadyApplied && prepared.Codes[0] != protocol.CodeOutcomeUnknown {
+			if prepared, isPrepared := applyNext(l, writer, &retry).(*protocol.Prepared); isPrepared &&
+				prepared.Codes[0] != protocol.CodeAlreadyApplied && prepared.Codes[0] != protocol.CodeOutcomeUnknown {
 				return write
 			}
 		case *protocol.Delete:

@@ -45,7 +45,8 @@ func (l *Ledger) prepareStore(entry *protocol.LogEntry, command *protocol.Prepar
 			opened.Codes[index] = protocol.CodeAlreadyApplied
 		case l.keys.HasUndecidedOutcome(item.Key):
 			opened.Codes[index] = protocol.CodeOutcomeUnknown
-		case item.Precondition.Condition != protocol.ConditionNone || l.recovery.IsClosed() || len(l.disputes) > 0 || l.uploads.IsChunked(&item) || len(l.collections.GetStates()) > 0: // Otherwise the lookup can be saved.
+		case item.Precondition.Condition != protocol.ConditionNone || l.recovery.IsClosed() || len(l.disputes) > 0 ||
+			l.uploads.IsChunked(&item) || len(l.collections.GetStates()) > 0: // Otherwise the lookup can be saved.
 			current := l.records.FindObject(item.Object)
 			opened.Codes[index] = cmp.Or(l.collections.CheckItem(&item, current), l.uploads.CheckItem(opened.Sender, &item, current))
 		}

@@ -46,7 +46,8 @@ func newWriteError(code protocol.Code, precondition protocol.Precondition) error
 	case code == protocol.CodeKeyOutdated:
 		return ErrKeyRotated
 	case code == protocol.CodeHeld:
-		return protocol.NewError(protocol.CodeDenied, "the collection is under a hold, which forbids every delete and overwrite until the administrator runs 'custody collection set NAME hold=off'")
+		return protocol.NewError(protocol.CodeDenied,
+			"the collection is under a hold, which forbids every delete and overwrite until the administrator runs 'custody collection set NAME hold=off'")
 	case code == protocol.CodeNameCollision:
 		return protocol.NewError(protocol.CodeDenied, "another document of the collection has the object ID of this name: choose another name")
 	case code == protocol.CodeCorrupt: // That code would attribute the failure to the stored document.

@@ -53,7 +53,7 @@ func (s Range) newReplacedError() error {
 }
 
 // Read obtains ranges of one object, one at a time. It asks the holder, and starts a decoder beside that request once the
-// copy seems unavailable. The first to succeed supplies the range, so a wrong guess about the holder costs only traffic.
+// copy seems unavailable. The first to succeed supplies the range, so a wrong assumption about the holder costs only traffic.
 type Read struct {
 	client   *Client
 	options  ReadOptions

@@ -48,7 +48,8 @@ func (r *repairer) moveSlowReplica(voters voterSet) bool {
 	}
 	r.nextSlowMoveTime, r.recruiting.failureCount = r.reactor.GetNow()+r.reactor.AddJitter(slowMoveInterval), 0
 	isFast := func(id protocol.PeerID) bool { return !r.table.Peers.HasSlowUplink(id) }
-	return len(drawNonWitnesses(r.reactor, r.table, r.leader.GetGroupConfig(), minNonWitnessCount+1, isFast)) > minNonWitnessCount && r.startMove(slow.Member, candidateLimits{maxPenalty: slowUplinkPenalty - 1})
+	return len(drawNonWitnesses(r.reactor, r.table, r.leader.GetGroupConfig(), minNonWitnessCount+1, isFast)) > minNonWitnessCount &&
+		r.startMove(slow.Member, candidateLimits{maxPenalty: slowUplinkPenalty - 1})
 }
 
 // moveFullestReplica reports whether it began to replace the follower with the highest load, by a peer within limits whose penalty is lower by minGain.

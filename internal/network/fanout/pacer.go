@@ -160,7 +160,7 @@ func (p *Pacer) runAttempt(ctx context.Context, call Call, stall stallLimit, att
 	if !isSilence(err) || call.IsKnownAbsent {
 		return true, err
 	}
-	if ctx.Err() != nil { // No retry is possible, so the evidence up to now has to do.
+	if ctx.Err() != nil { // No retry is possible, so the result uses the evidence up to now.
 		return !isCongested, err
 	}
 	// A refused connection fails at once, also if the local network is down. Only a later answer from elsewhere tells the difference.

@@ -84,7 +84,8 @@ func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
 			documentCount += countIf(!sealing.IsBucketMarker(record.Label.Object) && record.Label.Object.GetKind() == protocol.KindDocument)
 			parityCount += countIf(record.Label.Object.IsParity())
 			r.sampleRecord(record)
-			r.addRecord(window, group, record, page.IsRecovering(), settings.Rotation == RotationOn && isRecordOverdue(page, index, status.Time, epochs.GetEpochOf(epochs.GetBatchClass(record.Label.Object))+protocol.GracePeriod))
+			r.addRecord(window, group, record, page.IsRecovering(),
+				settings.Rotation == RotationOn && isRecordOverdue(page, index, status.Time, epochs.GetEpochOf(epochs.GetBatchClass(record.Label.Object))+protocol.GracePeriod))
 		}
 		r.addToCount(&r.report.CheckedCount, documentCount)
 		r.addToCount(&r.report.CheckedParityCount, parityCount)

@@ -81,7 +81,8 @@ func (a *Admin) findCollection(name string) (protocol.Collection, error) {
 // A credential learns of the collection only from the final order. No document has its ID before every group has confirmed that ID for this name.
 func (a *Admin) CreateCollection(ctx context.Context, issuer *Issuer, name string) (Collection, error) {
 	if !collectionNamePattern.MatchString(name) {
-		return Collection{}, protocol.NewError(protocol.CodeInvalid, "the name is %q, expected 1 to 63 lower-case ASCII letters, digits, dots, hyphens and underscores, with a letter or digit first", name)
+		return Collection{}, protocol.NewError(protocol.CodeInvalid,
+			"the name is %q, expected 1 to 63 lower-case ASCII letters, digits, dots, hyphens and underscores, with a letter or digit first", name)
 	}
 	if _, err := a.findCollection(name); err == nil {
 		return Collection{}, protocol.NewError(protocol.CodePreconditionFailed, "collection %q exists", name)
@@ -199,7 +200,8 @@ func (a *Admin) confirmCollection(ctx context.Context, state protocol.Collection
 // checkBucketAbsence returns CodePreconditionFailed if a bucket has the name, whose documents the collection would hide.
 func (a *Admin) checkBucketAbsence(ctx context.Context, name string) error {
 	query := protocol.ListRecords{Prefix: a.keys.GetArchiveKeys().SealName(name), Shallow: true, Scope: protocol.ArchiveScope}
-	exists := protocol.NewError(protocol.CodePreconditionFailed, "bucket %q exists, and keeps the archive's key: choose another name, and move its documents with 'custody export' and 'custody import'", name)
+	exists := protocol.NewError(protocol.CodePreconditionFailed,
+		"bucket %q exists, and keeps the archive's key: choose another name, and move its documents with 'custody export' and 'custody import'", name)
 	marker := a.keys.GetArchiveKeys().GetObjectID(name)
 	switch _, err := callGroup[*protocol.Record](ctx, a, marker.GetGroup(a.GetArchive().GroupCount), &protocol.GetRecord{Object: marker}); protocol.GetCode(err) {
 	case protocol.CodeOK:

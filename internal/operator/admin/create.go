@@ -144,7 +144,8 @@ func (i *Issuer) createBundle(ctx context.Context, bootstrapMembers []roster.Boo
 	records := make([]protocol.PeerRecord, len(bootstrapMembers))
 	err := concurrency.VisitItems(ctx, bootstrapMembers, runtime.NumCPU(), func(_ context.Context, index int, bootstrapMember roster.BootstrapMember) error {
 		id, credentials, err := i.issueCredentials(protocol.RolePeer)
-		records[index] = protocol.PeerRecord{ID: id, Revision: 1, Address: bootstrapMember.Address, Domain: bootstrapMember.Domain, SoftwareVersion: protocol.DescribeSoftware("", protocol.NewestFormat)}
+		records[index] = protocol.PeerRecord{ID: id, Revision: 1, Address: bootstrapMember.Address,
+			Domain: bootstrapMember.Domain, SoftwareVersion: protocol.DescribeSoftware("", protocol.NewestFormat)}
 		contents.BootstrapMembers[index] = bundledBootstrapMember{ID: id, Certificate: credentials.Certificate, PrivateKey: credentials.PrivateKey}
 		return errors.Join(err, directory.ValidatePeer(records[index]))
 	})

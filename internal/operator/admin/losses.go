@@ -24,7 +24,7 @@ type Losses struct {
 	Lost []RecordedCopy `json:"lost"`
 }
 
-// ListLosses asks every peer and group. lostPeers must be revoked. Any document of incompleteGroups may turn up on a peer that their recoveries have not asked.
+// ListLosses asks every peer and group. lostPeers must be revoked. Any document of incompleteGroups may be found on a peer that their recoveries have not asked.
 func (a *Admin) ListLosses(ctx context.Context, lostPeers []protocol.PeerID, incompleteGroups []protocol.GroupID) (*Losses, error) {
 	a.repairBucketMarkers(ctx)
 	survey, err := a.SurveyArchive(ctx)

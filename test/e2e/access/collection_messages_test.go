@@ -129,7 +129,8 @@ func TestNoMessageGivesACredentialAnythingOutsideItsScope(t *testing.T) {
 			t.Errorf("the view of a %s has %+v and %d grants, expected only collection %d", caller.Role, view.Collections, len(view.KeyGrants), letters.ID)
 		}
 		if caller.IsWriteOnly() {
-			if record := caller.getReply(witness, groupPath, &protocol.GetRecord{Object: own.Label.Object}).(*protocol.Record); len(record.Name) > 0 || len(record.Attributes) > protocol.ClearAttributesSize {
+			if record := caller.getReply(witness, groupPath, &protocol.GetRecord{Object: own.Label.Object}).(*protocol.Record); len(record.Name) > 0 ||
+				len(record.Attributes) > protocol.ClearAttributesSize {
 				t.Errorf("a depositor gets the record %+v", record)
 			}
 			continue

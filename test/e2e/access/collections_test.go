@@ -72,7 +72,8 @@ func TestEachProfileReachesOnlyItsCollections(t *testing.T) {
 	expectListing(t, cluster, writer, "letters/a", "photos/a")
 	expectListing(t, cluster, administrator, "bucket/a", "letters/a", "photos/a")
 	harness.ExpectOutputText(t, expectListing(t, cluster, unscoped, "bucket/a").Stderr, "omits the collections", "letters", "photos")
-	if rows := testcluster.ParseJSONLines[admin.Collection](cluster.RunCommand("collection", "list", "--json", "--profile", reader)); len(rows) != 1 || rows[0].Name != "letters" || !rows[0].HasAccess {
+	if rows := testcluster.ParseJSONLines[admin.Collection](cluster.RunCommand("collection", "list", "--json", "--profile", reader)); len(rows) != 1 ||
+		rows[0].Name != "letters" || !rows[0].HasAccess {
 		t.Errorf("the reader lists the collections %+v", rows)
 	}
 

@@ -47,7 +47,8 @@ func TestKeyRotationRunsBesideClientsAndShutsOutAnEarlierKey(t *testing.T) {
 	stolen, idle, reader, writer, depositor := invite(protocol.RoleReader), invite(protocol.RoleWriter), open(protocol.RoleReader), open(protocol.RoleWriter), open(protocol.RoleDepositor)
 	documents := testcluster.GenerateDocuments("letters/", 40, 1000)
 	harness.PutWithClient(t, writer, documents)
-	described := testassert.RequireValue(writer.Put(t.Context(), "letters/described", strings.NewReader("text"), client.PutOptions{ContentType: "text/plain", Metadata: map[string]string{"from": "Ada"}}))
+	described := testassert.RequireValue(writer.Put(t.Context(), "letters/described", strings.NewReader("text"),
+		client.PutOptions{ContentType: "text/plain", Metadata: map[string]string{"from": "Ada"}}))
 	stolenKeys := testassert.RequireValue(sealing.NewCollectionKeys(testassert.RequireValue(profile.Load(stolen.Path)).ListKeyrings()[0]))
 	openWithStolenKeys := func(name string) error {
 		record := testassert.RequireValue(reader.StatRecord(t.Context(), name))
@@ -96,7 +97,8 @@ func TestKeyRotationRunsBesideClientsAndShutsOutAnEarlierKey(t *testing.T) {
 	for name := range documents {
 		testassert.RequireCode(t, openWithStolenKeys(name), protocol.CodeDenied)
 	}
-	if after := testassert.RequireValue(reader.StatRecord(t.Context(), described.Name)); !after.ModifiedAt.Equal(described.ModifiedAt) || after.ContentType != "text/plain" || after.Metadata["from"] != "Ada" {
+	if after := testassert.RequireValue(reader.StatRecord(t.Context(), described.Name)); !after.ModifiedAt.Equal(described.ModifiedAt) ||
+		after.ContentType != "text/plain" || after.Metadata["from"] != "Ada" {
 		t.Errorf("the attributes are %+v, expected %+v", after.Attributes, described.Attributes)
 	}
 	cluster.RunCommand("renew", stolen.Path).ExpectExitCode(0)

@@ -187,7 +187,8 @@ func TestLostChunkLeavesTheOtherRangesReadable(t *testing.T) {
 	testassert.RequireCode(t, err, client.CodeCorrupt)
 	cluster.WaitUntil("stat reports both chunks", func(ctx context.Context) error {
 		record, err := cluster.Client.Stat(ctx, videoName)
-		if expected := []client.ByteRange{{Offset: 100_000, Length: 200_000}, {Offset: 600_000, Length: 400_000}}; record.Damage != client.CodeCorrupt || !slices.Equal(record.UnreadableRanges, expected) {
+		if expected := []client.ByteRange{{Offset: 100_000, Length: 200_000}, {Offset: 600_000, Length: 400_000}}; record.Damage != client.CodeCorrupt ||
+			!slices.Equal(record.UnreadableRanges, expected) {
 			return errors.Join(err, fmt.Errorf("it has the damage %s in %v", record.Damage, record.UnreadableRanges))
 		}
 		return nil

@@ -25,7 +25,8 @@ func TestAlertWaitNamesARevokedHolder(t *testing.T) {
 	other := slices.DeleteFunc(harness.ListNonWitnesses(cluster), func(peer *testcluster.Peer) bool { return peer == holder })[0]
 	domain := getPeerDomain(t, cluster, holder)
 	cluster.RunCommand("revoke", holder.ID.String(), "--force").ExpectExitCode(0)
-	for _, scope := range [][]string{{"--peers", harness.WriteInputFile(t, "both", fmt.Sprintln(holder.ID)+other.ID.String())}, {"--domain", domain, "--peers", harness.WriteInputFile(t, "other", other.ID.String())}} {
+	for _, scope := range [][]string{{"--peers", harness.WriteInputFile(t, "both", fmt.Sprintln(holder.ID)+other.ID.String())},
+		{"--domain", domain, "--peers", harness.WriteInputFile(t, "other", other.ID.String())}} {
 		output := cluster.RunCommand(append([]string{"alert", "--wait"}, scope...)...).ExpectExitCode(4)
 		harness.ExpectOutputText(t, output.Stderr, holder.ID.String(), "1 recorded documents", "salvage")
 	}

@@ -105,7 +105,8 @@ func TestTruncatedParityIsReportedAndNoLongerCounted(t *testing.T) {
 	isExpected := func(finding admin.Finding) bool {
 		return finding.ObjectKind == protocol.KindParity && finding.Peer == damaged.ID
 	}
-	if report.CheckedCount != 1 || report.CheckedParityCount != 11 || len(report.Findings) == 0 || slices.ContainsFunc(report.Findings, func(finding admin.Finding) bool { return !isExpected(finding) }) {
+	if report.CheckedCount != 1 || report.CheckedParityCount != 11 || len(report.Findings) == 0 ||
+		slices.ContainsFunc(report.Findings, func(finding admin.Finding) bool { return !isExpected(finding) }) {
 		t.Fatalf("the audit is %+v, expected findings only for the parity on peer %s", report, damaged.ID)
 	}
 	cluster.WaitUntil("the status agrees with the intact shards", func(ctx context.Context) error {

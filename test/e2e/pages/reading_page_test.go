@@ -178,7 +178,8 @@ func TestDocumentsAndNamesStayTextAndAnIncompleteListingSaysSo(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true, Weight: browser.Weight})
 	const script = `<script>document.documentElement.setAttribute("ran", "")</script>`
 	const markup = `<img src=x onerror="document.documentElement.setAttribute('ran','')">`
-	putDocument(t, cluster, "box/page.html", "<p>marker"+script, client.PutOptions{ContentType: "text/html", Metadata: map[string]string{":Content-Security-Policy": "default-src * 'unsafe-inline'"}})
+	putDocument(t, cluster, "box/page.html", "<p>marker"+script,
+		client.PutOptions{ContentType: "text/html", Metadata: map[string]string{":Content-Security-Policy": "default-src * 'unsafe-inline'"}})
 	putDocument(t, cluster, "box/drawing.svg", `<svg xmlns="http://www.w3.org/2000/svg"><text y="20">marker</text>`+script+"</svg>", client.PutOptions{ContentType: "image/svg+xml"})
 	putDocument(t, cluster, "box/"+markup+"\u202efdp.exe", "x", client.PutOptions{ContentType: markup, Metadata: map[string]string{markup: markup}})
 	gateway := harness.StartGateway(t, cluster.GetClientProfilePath())

@@ -141,7 +141,7 @@ func (p *Process) runHandshake(peer protocol.PeerID, timeout time.Duration, done
 		if isFinished {
 			return
 		}
-		target, roundTrip := p.dialAnew(peer), w.DrawDelay(self, peer)+w.DrawDelay(peer, self)
+		target, roundTrip := p.redialLink(peer), w.DrawDelay(self, peer)+w.DrawDelay(peer, self)
 		switch {
 		case w.IsCut(self, peer) || w.IsCut(peer, self) || target == nil && !p.isRefusedBy(peer):
 			p.Post(synInterval, sendSYN)
@@ -155,8 +155,8 @@ func (p *Process) runHandshake(peer protocol.PeerID, timeout time.Duration, done
 	p.Post(timeout, func() { finishHandshake(nil) })
 }
 
-// dialAnew is Dial for a process that has no connection to peer.
-func (p *Process) dialAnew(peer protocol.PeerID) *Process {
+// redialLink is Dial for a process that has no connection to peer.
+func (p *Process) redialLink(peer protocol.PeerID) *Process {
 	target := p.Dial(peer)
 	if target == nil || target.Caller.Role != protocol.RolePeer || !p.hasPathTo(target) {
 		return nil

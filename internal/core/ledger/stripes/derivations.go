@@ -49,7 +49,8 @@ func validateColumns(plan *protocol.StripePlan) *protocol.Error {
 	}
 	columnCount, usedCount := len(plan.Columns), (members | plan.ParitySlots).CountSlots()
 	if columnCount < protocol.MinColumnCount || members == 0 || members&plan.ParitySlots != 0 || plan.RebuiltSlots != 0 || usedCount != columnCount+protocol.SpareShardCount {
-		return protocol.NewError(protocol.CodeInvalid, "new stripe %s has %d columns, members in slots %016b and parity in %016b, expected at least %d columns, a member, no rebuild, and one shard in each of %d more slots than columns",
+		return protocol.NewError(protocol.CodeInvalid,
+			"new stripe %s has %d columns, members in slots %016b and parity in %016b, expected at least %d columns, a member, no rebuild, and one shard in each of %d more slots than columns",
 			plan.ID, columnCount, members, plan.ParitySlots, protocol.MinColumnCount, protocol.SpareShardCount)
 	}
 	return nil

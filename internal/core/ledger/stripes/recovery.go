@@ -12,7 +12,7 @@ import (
 // whether or not that entry committed, and a recovery unites all of it. It decides the versions of documents without the stripes.
 // A member counts only while the record has its version and its digest, so parity neither creates a record nor chooses a version.
 
-// BeginGeneration follows the end of all pending transfers. The lost majority may have committed each new stripe, so the rows of one may turn up.
+// BeginGeneration follows the end of all pending transfers. The lost majority may have committed each new stripe, so the rows of one may be found.
 // The new leader marks the missing holders again.
 func (t *Table) BeginGeneration() {
 	clear(t.missingHolders)

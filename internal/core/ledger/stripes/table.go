@@ -214,7 +214,7 @@ func (t *Table) insertStripe(s *Stripe) {
 	t.byID.Set(s.ID, s)
 }
 
-// findLink returns the place in the list of a document's stripes that refers to s, or else to the newest stripe that is older.
+// findLink returns the link in the list of a document's stripes that refers to s, or else to the newest stripe that is older.
 func (t *Table) findLink(s *Stripe, document *records.Object) *records.StripeIndex {
 	link := &document.Stripe
 	for newer := range t.IterateStripesOf(document) {

@@ -215,7 +215,8 @@ func (t *Table) DiscardOrphanedChunks() protocol.Message {
 	}
 	switch {
 	case t.ledger.GetRecovery().IsRunning():
-		return protocol.NewError(protocol.CodeUnrecovered, "the recovery of group %d has not finished, so a peer may still have a document that needs those chunks", t.ledger.GetGroupConfig().Group)
+		return protocol.NewError(protocol.CodeUnrecovered,
+			"the recovery of group %d has not finished, so a peer may still have a document that needs those chunks", t.ledger.GetGroupConfig().Group)
 	case namelessCount > 0:
 		return protocol.NewError(protocol.CodeUnrecovered, "group %d has %d documents or kept copies without a name, which may need those chunks: "+
 			"first restore the names with 'custody recover-group', and save and discard the kept copies", t.ledger.GetGroupConfig().Group, namelessCount)
