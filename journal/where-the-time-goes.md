@@ -100,3 +100,8 @@ The changes that followed this run have not been run at this size: [storm-and-he
 The last row is a real loss. `put` acknowledges before parity exists, and the overwrite has already ended the protected version. Only `--wait-protected` reports that window to the writer.
 
 Once the load had ended, `status` showed 231,666 documents as decodable, and no degraded stripe. From two minutes after the heal, no running peer held a document for over 647 s.
+
+## Run 3: parity behind slow first packets
+
+**Question.** Above 256 machines, the virtual network delays a packet to a machine that its sender has not contacted for 30 s. A decoding read and a derivation each contact about eight strangers,
+and neither has run on such a network. Do protection, the storm and the read-back of departed peers complete there, at the 12 peers for each core of a run on 1,000 machines? The smallest cluster that shows it has 270.

@@ -163,7 +163,8 @@ case $step in
     ;;
   churn) run_churn "$1" "$2" ;;
   switch-off) switch_off_empty_peers "$1" ;;
-  verify) run_bench verify --phases verify --verify "$1" --verify-objects "$2" --concurrency 8 ;;
+  # Each decoding read needs about eight new connections, so more at once would saturate small machines.
+  verify) run_bench verify --phases verify --verify "$1" --verify-objects "$2" --concurrency 2 ;;
   audit) run_bench audit --phases audit --expect-faults ;;
   sample) sample_machine "$1" ;;
   profile) record_profiles "$1" "$2" ;;
