@@ -105,3 +105,23 @@ Once the load had ended, `status` showed 231,666 documents as decodable, and no 
 
 **Question.** Above 256 machines, the virtual network delays a packet to a machine that its sender has not contacted for 30 s. A decoding read and a derivation each contact about eight strangers,
 and neither has run on such a network. Do protection, the storm and the read-back of departed peers complete there, at the 12 peers for each core of a run on 1,000 machines? The smallest cluster that shows it has 270.
+
+One run at `2b11803b`, with 3,240 peers on 270 machines with 1 vCPU, 10.8 million documents, 256 groups, 810 reads and 8 overwrites a second. The load lasted 400 s, with the alert on 540 peers at 60 s,
+the split from 140 to 210 s, and a power loss on 14 machines at its end. It is a rehearsal, and too short to count.
+
+| | Steady | 40 s from the alert | 15 to 45 s after the heal |
+|---|---|---|---|
+| Reads answered; p99 | 100%; 86 ms | 99.997%; 0.66 s | 99.86%; 0.53 s |
+| Two-copy window p99 | 0.13 s | 3.6 s | 0.19 s |
+| Idle processors | 77% | 29 to 35% | 64% |
+
+The alerted peers had no document after 15 s and empty disks after 19 s, except one that churn had killed, which needed 10 s after its restart.
+The audit was complete after 82 s, with nothing missing, duplicated or overdue. At two reads for each machine, the read-back of 28,454 documents of departed peers took 43 s.
+**So most of run 2's misses came from 30 peers for each core, and not from the protocol.** The two causes are confounded with the changes between the runs, however.
+
+| Finding | Cause |
+|---|---|
+| Two groups needed 10 minutes to protect their import, and the others at most 4 | A new leader counted every document without a stripe as backlog, which has the budget of repair: 86 documents a second here. |
+| Two documents of the 7 departed peers were lost | They had no parity yet. An overwrite waited 119 s for it in the median. |
+| One of 52,771 read-backs was refused once, and then answered | Unknown. The benchmark now keeps the error of such a refusal. |
+| `ls --stranded` did not end in 40 s | It reads every record. `audit` lists the same documents, and can be sharded. |

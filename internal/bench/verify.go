@@ -72,6 +72,8 @@ func (b *benchmark) readObjectsBack(ctx context.Context) error {
 			b.recordResult(result, &counter)
 			return
 		}
+		// A repetition that succeeds would otherwise leave no trace of the cause.
+		b.updateResult(func(total *Result) { total.addExample(result.verdict, result.err.Error()) })
 		mutex.Lock()
 		defer mutex.Unlock()
 		refused = append(refused, readBack{index, result})

@@ -22,7 +22,7 @@ func newGetCommand(app *application) *cobra.Command {
 		Short: "Read one document",
 		Long: `Write the latest version of NAME to FILE, or to stdout if FILE is -.
 FILE gets mode 0600, and is unchanged if the command fails. The same command resumes an interrupted download of a document above 64 MiB.
-With stdout and --json, the report goes to stderr.`,
+With stdout and --json, the report of a success goes to stderr; check the exit code before you use the output.`,
 		Example: "  custody get letters/1921/june.pdf june.pdf",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
