@@ -2,6 +2,7 @@
 
 Each entry records one design decision: the problem, the options that were tried with their figures, what failed, and the choice.
 An entry describes the code and the names of its time, and a later one can supersede it. [docs/](../docs) describes the present.
+A tester or reviewer in an entry is a language model.
 
 Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the simulator](simulator.md).
 
@@ -166,6 +167,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [The manual's word limit](manual.md)
 - [Seams in the ledger and in multiraft](ledger-seams.md)
 - [Splitting the holder](holder-components.md)
+- [The core did not shrink](core-size.md)
 - [The simulator's connections](simulated-connections.md)
 
 ## Measurement

@@ -9,7 +9,7 @@ Broken links and an interrupted import were blamed, without proof. `scripts/flee
 
 `scripts/fleet-on-one-machine.sh` runs the unchanged steps of that script in one network namespace for each machine, with 12 peers and a load generator in each, and 8 read-backs in flight.
 It adds scans of the disks with `custody inspect`. A spare copy is one of two copies of an object that are both in two scans, 20 s apart, during the split. It is then followed until it is gone.
-Churn is 50% an hour, ten times the brief's, so that a short run has some. Half of the killed peers never return, and their documents stay stranded.
+Churn is 50% an hour, ten times the required rate, so that a short run has some. Half of the killed peers never return, and their documents stay stranded.
 
 ## Runs
 

@@ -118,7 +118,7 @@ While a learner is slow, the leader admits few new transfers except evacuations,
 and two responsive ones are not evacuating. Until its successor votes, a group of five therefore survives one failure instead of two.
 
 A removed witness keeps voting until at least half of the new configuration has durably applied the removal. A peer polls for at most eight such replicas at a time. A witness whose log
-cannot be written falls unresponsive, so that another leads.
+cannot be written stops responding, so that another leads.
 
 ## Reachability
 

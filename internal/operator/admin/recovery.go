@@ -10,9 +10,6 @@ import (
 	"custody/internal/protocol"
 )
 
-// RecoveryReport describes what one run did to one group.
-type RecoveryReport = recovery.Report
-
 // RecoverGroups rebuilds those of groups whose majority is gone for good, and resumes those that are recovering.
 // groups must be in ascending order. Each has a result, which holds its own error.
 func (a *Admin) RecoverGroups(ctx context.Context, groups []protocol.GroupID, options recovery.Options) (results []recovery.Result, err error) {

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"custody/client"
-	"custody/internal/operator/admin"
+	"custody/internal/core/recovery"
 	"custody/internal/storage/blobstore"
 	"custody/test/breakpoint"
 	"custody/test/e2e/harness"
@@ -234,7 +234,7 @@ func TestFlippedBitInEachWitnessLogLeavesSurvivors(t *testing.T) {
 	cutPowerAndDamage(cluster, func(witness *testcluster.Peer) {
 		harness.FlipFileBit(t, getWitnessLogPath(witness), int64(findEntry(witness)))
 	})
-	if report := harness.RunReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-lost-writes"); len(report.Survivors) != 5 {
+	if report := harness.RunReportCommand[recovery.Report](t, cluster, 0, "recover-group", "0", "--accept-lost-writes"); len(report.Survivors) != 5 {
 		t.Errorf("the recovery had the survivors %v, expected 5", report.Survivors)
 	}
 	cluster.ExpectDocuments(documents)

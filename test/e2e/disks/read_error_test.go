@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"custody/internal/core/recovery"
 	"custody/internal/operator/admin"
 	"custody/test/breakpoint"
 	"custody/test/e2e/harness"
@@ -29,7 +30,7 @@ func TestRecoverGroupAdoptsCopyThatIsListedDuringReadError(t *testing.T) {
 	witnesses := cluster.GetWitnesses(0)
 	harness.DestroyPeers(cluster, witnesses...)
 	testassert.RequireNoError(t, cluster.Breakpoints.Arm(breakpoint.HolderChecksPresence))
-	if report := harness.RunReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss"); report.AdoptedCount != len(documents) {
+	if report := harness.RunReportCommand[recovery.Report](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss"); report.AdoptedCount != len(documents) {
 		t.Fatalf("the recovery reported %+v, expected %d adopted objects", report, len(documents))
 	}
 	testassert.RequireNoError(t, cluster.Breakpoints.Disarm(breakpoint.HolderChecksPresence))
@@ -47,12 +48,12 @@ func TestRecoverGroupPostponesCopyWithReadErrorWhileAPeerIsUnresponsive(t *testi
 	unresponsive.Kill()
 	harness.DestroyPeers(cluster, witnesses...)
 	testassert.RequireNoError(t, cluster.Breakpoints.Arm(breakpoint.HolderChecksPresence))
-	if report := harness.RunReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0", "--accept-lost-writes"); report.AdoptedCount != 0 || len(report.UnreachablePeers) < 2 {
+	if report := harness.RunReportCommand[recovery.Report](t, cluster, 4, "recover-group", "0", "--accept-lost-writes"); report.AdoptedCount != 0 || len(report.UnreachablePeers) < 2 {
 		t.Fatalf("the recovery reported %+v, expected no adopted object, and the holders as not asked", report)
 	}
 	testassert.RequireNoError(t, cluster.Breakpoints.Disarm(breakpoint.HolderChecksPresence))
 	cluster.StartPeer(unresponsive)
-	if report := harness.RunReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss"); report.AdoptedCount != len(documents) {
+	if report := harness.RunReportCommand[recovery.Report](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss"); report.AdoptedCount != len(documents) {
 		t.Fatalf("the second run reported %+v, expected %d adopted objects", report, len(documents))
 	}
 	harness.ExpectWorkingArchive(t, cluster, documents, witnesses...)

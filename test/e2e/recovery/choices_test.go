@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"custody/internal/core/recovery"
 	"custody/internal/operator/admin"
 	"custody/internal/protocol"
 	"custody/test/e2e/harness"
@@ -15,7 +16,7 @@ import (
 
 // recoveryOutput is the output of recover-group for one group.
 type recoveryOutput struct {
-	admin.RecoveryReport
+	recovery.Report
 	State      string               `json:"state"`
 	Reason     string               `json:"reason"`
 	KeptCopies []admin.RecordedCopy `json:"kept_copies"`

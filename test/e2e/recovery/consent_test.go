@@ -3,7 +3,7 @@ package recovery
 import (
 	"testing"
 
-	"custody/internal/operator/admin"
+	"custody/internal/core/recovery"
 	"custody/test/e2e/harness"
 )
 
@@ -17,10 +17,10 @@ func TestRecoveryStartsOnlyIfLostWritesAreAccepted(t *testing.T) {
 		t.Fatalf("error.code is %q, expected writes_may_be_lost", code)
 	}
 	harness.ExpectOutputText(t, cluster.RunCommand("recover-group", "--all").ExpectExitCode(4).Stdout, "--accept-lost-writes", "switched off")
-	if plan := harness.RunReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--dry-run"); plan.IsResumed || len(plan.LostWitnesses) != len(destroyed) {
+	if plan := harness.RunReportCommand[recovery.Report](t, cluster, 0, "recover-group", "0", "--dry-run"); plan.IsResumed || len(plan.LostWitnesses) != len(destroyed) {
 		t.Fatalf("the dry run reported %+v, expected no recovery yet and %d lost witnesses", plan, len(destroyed))
 	}
-	if report := harness.RunReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0", "--accept-lost-writes"); !report.IsOpen || report.ConfirmsAbsence {
+	if report := harness.RunReportCommand[recovery.Report](t, cluster, 4, "recover-group", "0", "--accept-lost-writes"); !report.IsOpen || report.ConfirmsAbsence {
 		t.Fatalf("the recovery reported %+v, expected an open group that waits for --accept-loss", report)
 	}
 	cluster.RunCommand("recover-group", "0", "--accept-loss").ExpectExitCode(0)

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"custody/client"
+	"custody/internal/core/recovery"
 	"custody/internal/network/session"
 	"custody/internal/operator/admin"
 	"custody/internal/protocol"
@@ -205,7 +206,7 @@ func TestListingsAreIncompleteWhileARecordHasNoName(t *testing.T) {
 	harness.CorruptCurrentCopy(t, cluster, "papers/0", 10)
 	harness.DestroyPeers(cluster, cluster.GetWitnesses(0)...)
 	for range 2 {
-		if report := harness.RunReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss"); report.NamelessCount != 1 {
+		if report := harness.RunReportCommand[recovery.Report](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss"); report.NamelessCount != 1 {
 			t.Fatalf("the recovery reported %+v, expected one nameless object", report)
 		}
 	}
@@ -273,7 +274,7 @@ func TestRecoverGroupWithoutSurvivorOrHolderConfirmsNoAbsenceUntilTheLossIsAccep
 	destroyed := append(cluster.GetWitnesses(0), holder)
 	harness.DestroyPeers(cluster, destroyed...)
 	for range 2 {
-		report := harness.RunReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0", "--accept-lost-writes")
+		report := harness.RunReportCommand[recovery.Report](t, cluster, 4, "recover-group", "0", "--accept-lost-writes")
 		if !report.IsOpen || len(report.LostHolders) != len(destroyed) || !slices.Contains(report.LostHolders, holder.ID) {
 			t.Fatalf("the recovery reported %+v, expected an open group that lacks holder %s", report, holder.ID)
 		}

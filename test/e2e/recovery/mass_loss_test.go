@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"custody/client"
+	"custody/internal/core/recovery"
 	"custody/internal/network/session"
-	"custody/internal/operator/admin"
 	"custody/internal/protocol"
 	"custody/test/e2e/harness"
 	"custody/test/testassert"
@@ -31,7 +31,7 @@ type recoverySummary struct {
 	FinishedCount int `json:"finished_count"`
 	BlockedCount  int `json:"blocked_count"`
 	Groups        []struct {
-		admin.RecoveryReport
+		recovery.Report
 		State, Reason string
 	}
 }

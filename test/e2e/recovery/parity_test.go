@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"custody/internal/operator/admin"
+	"custody/internal/core/recovery"
 	"custody/internal/protocol"
 	"custody/test/e2e/harness"
 	"custody/test/testcluster"
@@ -38,7 +38,7 @@ func TestEveryDocumentSurvivesTheLossOfItsMajorityAndItsHolder(t *testing.T) {
 	lostName := documents.ListNames()[slices.IndexFunc(documents.ListNames(), func(name string) bool { return slices.Contains(destroyed, cluster.GetHolder(name)) })]
 	harness.DestroyPeers(cluster, destroyed...)
 
-	report := harness.RunReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
+	report := harness.RunReportCommand[recovery.Report](t, cluster, 4, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
 	if !report.IsFinished || report.DecodableCount != lostCount || report.UnrecoveredCount != lostCount || report.NamelessCount != 0 ||
 		int64(report.AdoptedCount) > int64(len(documents))-lostCount {
 		t.Fatalf("the recovery reported %+v, expected that %d of %d documents await consent, and that no parity counts as adopted", report, lostCount, len(documents))
@@ -46,7 +46,7 @@ func TestEveryDocumentSurvivesTheLossOfItsMajorityAndItsHolder(t *testing.T) {
 	harness.ExpectOutputText(t, cluster.RunCommand("recover-group", "--all").ExpectExitCode(4).Stdout, fmt.Sprint(lostCount, " documents"), "--accept-decoded")
 	cluster.RunCommand("get", lostName, "-").ExpectExitCode(4)
 
-	if report = harness.RunReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-decoded"); report.DecodedCount != lostCount || report.UnrecoveredCount != 0 {
+	if report = harness.RunReportCommand[recovery.Report](t, cluster, 0, "recover-group", "0", "--accept-decoded"); report.DecodedCount != lostCount || report.UnrecoveredCount != 0 {
 		t.Fatalf("the consent reported %+v, expected %d decoded documents and no unrecovered one", report, lostCount)
 	}
 	cluster.ExpectDocuments(documents)

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"custody/client"
+	"custody/internal/core/recovery"
 	"custody/internal/network/session"
 	"custody/internal/operator/admin"
 	"custody/internal/protocol"
@@ -38,11 +39,11 @@ func TestRecoverGroupFromSurvivorThatLacksCommits(t *testing.T) {
 	harness.DestroyPeers(cluster, destroyed...)
 	cluster.StartPeer(survivor)
 
-	plan := harness.RunReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--dry-run")
+	plan := harness.RunReportCommand[recovery.Report](t, cluster, 0, "recover-group", "0", "--dry-run")
 	if !slices.Equal(plan.Survivors, []protocol.PeerID{survivor.ID}) || plan.FoundObjectCount != len(documents) || plan.Generation != 1 {
 		t.Fatalf("the dry run reported %+v, expected survivor %s, %d objects and generation 1", plan, survivor.ID, len(documents))
 	}
-	report := harness.RunReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
+	report := harness.RunReportCommand[recovery.Report](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
 	if report.IsResumed || report.AdoptedCount != len(documents) || report.UnrecoveredCount != 0 {
 		t.Fatalf("the recovery reported %+v, expected a new generation that adopted %d objects", report, len(documents))
 	}
@@ -54,7 +55,7 @@ func TestRecoverGroupWithoutSurvivors(t *testing.T) {
 	cluster, documents := harness.StartRecoveryCluster(t)
 	witnesses := cluster.GetWitnesses(0)
 	harness.DestroyPeers(cluster, witnesses...)
-	report := harness.RunReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
+	report := harness.RunReportCommand[recovery.Report](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
 	if len(report.Survivors) != 0 || report.AdoptedCount != len(documents) || report.NamelessCount != 0 {
 		t.Fatalf("the recovery reported %+v, expected no survivor and %d named objects", report, len(documents))
 	}
@@ -72,7 +73,7 @@ func TestRecoverGroupResumesWhenHolderReturns(t *testing.T) {
 			holder.Kill()
 			harness.DestroyPeers(cluster, destroyed...)
 
-			report := harness.RunReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0", "--accept-lost-writes")
+			report := harness.RunReportCommand[recovery.Report](t, cluster, 4, "recover-group", "0", "--accept-lost-writes")
 			if report.IsOpen || report.AdoptedCount != len(documents)-absentCount || !slices.Equal(report.UnreachablePeers, []protocol.PeerID{holder.ID}) {
 				t.Fatalf("the recovery reported %+v, expected all but the %d objects of %s", report, absentCount, holder.ID)
 			}
@@ -86,7 +87,7 @@ func TestRecoverGroupResumesWhenHolderReturns(t *testing.T) {
 			expectRefusal("papers/absent")
 			cluster.RunCommand("audit", "--recheck", "1s").ExpectExitCode(4)
 
-			report = harness.RunReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
+			report = harness.RunReportCommand[recovery.Report](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
 			if !report.IsResumed || report.Generation != 1 || report.AdoptedCount != absentCount && report.AdoptedCount != 0 {
 				t.Fatalf("the second run reported %+v, expected generation 1 to adopt %d objects, or none if its leader was first", report, absentCount)
 			}
@@ -146,7 +147,7 @@ func TestRecoverGroupServesNoOlderVersionWhileHolderIsAway(t *testing.T) {
 	// The two holders never answer the same run.
 	stale.Kill()
 	cluster.StartPeer(current)
-	var report admin.RecoveryReport
+	var report recovery.Report
 	testassert.RequireNoError(t, json.Unmarshal([]byte(cluster.RunCommand("recover-group", "0", "--accept-lost-writes", "--json").Stdout), &report))
 	if !report.IsOpen || len(report.UnreachablePeers) > 0 {
 		t.Fatalf("the second run reported %+v, expected an open group that has asked every peer", report)
@@ -210,13 +211,13 @@ func TestRecoverGroupWaitsForUnreachableWitnesses(t *testing.T) {
 		t.Fatalf("a recovery without a majority that is not revoked has the error code %q, expected unreachable", code)
 	}
 	harness.DestroyPeers(cluster, witnesses[1:3]...)
-	report := harness.RunReportCommand[admin.RecoveryReport](t, cluster, 4, "recover-group", "0", "--accept-lost-writes")
+	report := harness.RunReportCommand[recovery.Report](t, cluster, 4, "recover-group", "0", "--accept-lost-writes")
 	if report.IsOpen || !slices.Equal(report.UnreachableWitnesses, []protocol.PeerID{witnesses[0].ID}) {
 		t.Fatalf("the recovery reported %+v, expected a closed group that awaits witness %s", report, witnesses[0].ID)
 	}
 	expectUnrecovered(t, cluster, "stat", "papers/0")
 	cluster.StartPeer(witnesses[0])
-	report = testcluster.ParseJSON[admin.RecoveryReport](harness.WaitForExitCode(t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss", "--json"))
+	report = testcluster.ParseJSON[recovery.Report](harness.WaitForExitCode(t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss", "--json"))
 	if report.Generation != 1 || len(report.UnreachableWitnesses) > 0 {
 		t.Fatalf("the recovery reported %+v, expected generation 1 with no awaited witness", report)
 	}
@@ -271,7 +272,7 @@ func TestRecoverGroupSkipsGenerationThatWasClaimedBeforeARestart(t *testing.T) {
 		testassert.RequireNoError(t, errors.Join(os.Remove(directoryPath), os.WriteFile(directoryPath, []byte("damaged"), 0o600)))
 		cluster.StartPeer(peer)
 	}
-	if report := harness.RunReportCommand[admin.RecoveryReport](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss"); report.Generation != 2 {
+	if report := harness.RunReportCommand[recovery.Report](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss"); report.Generation != 2 {
 		t.Fatalf("the recovery reported %+v, expected generation 2", report)
 	}
 	harness.ExpectWorkingArchive(t, cluster, documents, witnesses...)
