@@ -93,7 +93,7 @@ func authorizeScope(caller Caller, message Message) *Error {
 		}
 	}
 	checkShard := func(id ObjectID) {
-		// Parity and a MemberAlias belong to no collection. A client gets their bytes only by a grant, which checks the stripe.
+		// Parity and a member alias belong to no collection. A client gets their bytes only by a grant, which checks the stripe.
 		if !id.IsParity() && !id.IsMemberAlias() {
 			checkObject(id)
 		}
@@ -186,7 +186,7 @@ func RestrictReply(caller Caller, reply Message, groupCount int) {
 	}
 }
 
-// aliasMarker takes the place of parityMarker in a MemberAlias.
+// aliasMarker replaces parityMarker in the result of NewMemberAlias.
 const aliasMarker = "\x00member"
 
 // NewMemberAlias returns the ID by which a client requests the column of a member outside its scope. It reveals only the stripe and the slot.

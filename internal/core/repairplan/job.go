@@ -127,8 +127,8 @@ func (d *Derivation) addJob(job Job) {
 	d.OutputCount, d.OutputSize, d.ReadSize = d.OutputCount+job.countOutputs(), d.OutputSize+job.getOutputSize(), d.ReadSize+job.getReadSize()
 }
 
-// hasRoom is true for any first job, because a stripe cannot be divided.
-func (d *Derivation) hasRoom(job Job, sizeLimit int64) bool {
+// hasCapacity is true for any first job, because a stripe cannot be divided.
+func (d *Derivation) hasCapacity(job Job, sizeLimit int64) bool {
 	return len(d.Jobs) == 0 || d.OutputCount+job.countOutputs() <= protocol.MaxBatchCount &&
 		max(d.OutputSize+job.getOutputSize(), d.ReadSize+job.getReadSize()) <= sizeLimit
 }
@@ -147,7 +147,7 @@ func TakeDerivation(jobs []Job, getSizeLimit func(Admission) int64) (taken Deriv
 		if isFull || job.GetAdmission() != admission {
 			return false
 		}
-		isFull = !taken.hasRoom(job, sizeLimit)
+		isFull = !taken.hasCapacity(job, sizeLimit)
 		if !isFull {
 			taken.addJob(job)
 		}

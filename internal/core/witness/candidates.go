@@ -51,7 +51,7 @@ func rankCandidate(candidate candidateFacts, limits candidateLimits) (penalty in
 	if candidate.hasStalled {
 		penalty += stalledPenalty
 	}
-	hasRoom := limits.replicaLimit == 0 || candidate.replicaCount < limits.replicaLimit
+	hasCapacity := limits.replicaLimit == 0 || candidate.replicaCount < limits.replicaLimit
 	isFit := candidate.isDialable && candidate.supportedFormat >= limits.minFormat && (candidate.hasLongUptime || !limits.needsLongUptime)
-	return penalty, isFit && hasRoom && penalty <= limits.maxPenalty
+	return penalty, isFit && hasCapacity && penalty <= limits.maxPenalty
 }

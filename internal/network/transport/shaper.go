@@ -129,8 +129,8 @@ func (s *Shaper) waitForBytes(ctx context.Context, class trafficClass, byteCount
 	return nil
 }
 
-// hasRoom reports whether waitForBytes would return at once.
-func (s *Shaper) hasRoom(class trafficClass, byteCount int) bool {
+// hasCapacity reports whether waitForBytes would return at once.
+func (s *Shaper) hasCapacity(class trafficClass, byteCount int) bool {
 	return !s.isLimited() || len(s.turns[class]) == 0 && s.getLimiter(class).Tokens() >= float64(byteCount)
 }
 

@@ -92,7 +92,7 @@ func (c *connectionMeter) waitForOutput(payloadSize int) error {
 
 // writeIfAllowed runs write, which must not block and returns how many of payloadSize bytes it has written, unless those bytes have to wait.
 func (c *connectionMeter) writeIfAllowed(payloadSize int, write func() int) (count int) {
-	if c.shaper.hasRoom(c.getClass(), payloadSize+c.getOverhead(payloadSize)) {
+	if c.shaper.hasCapacity(c.getClass(), payloadSize+c.getOverhead(payloadSize)) {
 		count = write()
 		c.shaper.takeTokens(c.getClass(), count+c.getOverhead(count))
 		c.recordOutput(count)

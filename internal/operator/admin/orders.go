@@ -38,7 +38,7 @@ func (a *Admin) signOrder(order protocol.Order) (protocol.SignedOrder, error) {
 		return protocol.SignedOrder{}, err
 	}
 	signer := directory.Signer{Kind: protocol.SignerAdministrator, Key: key, Administrator: a.session.GetSelf().ID, Certificate: certificate}
-	if order.Serial == 0 && order.Kind != protocol.OrderClearAlert && order.Kind != protocol.OrderSettings { // CreateClearOrder and publishSettingsOrder choose their serials.
+	if order.Serial == 0 && order.Kind != protocol.OrderClearAlert && order.Kind != protocol.OrderSettings { // CreateClearOrders and publishSettingsOrder choose their serials.
 		order.Serial = a.getNextOrderSerial()
 	}
 	return signer.SignOrder(order), nil

@@ -164,7 +164,7 @@ func TestRcloneFindsAndRepairsLostDocuments(t *testing.T) {
 		testassert.RequireNoError(t, tryRclone("dedupe", "--by-hash", "--dedupe-mode", "first", "custody:scans"))
 		a.expectPlaceholders(t, gateway, fault)
 		modes := []string{"--checksum", "--fast-list"}
-		if fault.isPermanent() { // Otherwise see TestKnownIssueUnreachableDocumentHasItsTrueSize.
+		if fault.isPermanent() { // A document with an unreachable holder has its true size.
 			modes = append(modes, "--size-only")
 		}
 		for _, mode := range modes {

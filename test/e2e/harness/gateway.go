@@ -79,7 +79,7 @@ func (g *S3Gateway) WriteConfig(format string) string {
 	return path
 }
 
-// RunTool is tryTool for a client that must succeed.
+// RunTool is TryTool for a client that must succeed.
 func (g *S3Gateway) RunTool(environment []string, path string, arguments ...string) string {
 	g.t.Helper()
 	stdout, err := g.TryTool(environment, path, arguments...)
