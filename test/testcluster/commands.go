@@ -33,9 +33,10 @@ type Output struct {
 // NewCommand returns a command without a profile. Set its Stdin, Dir or Env before it starts.
 func NewCommand(t testing.TB, arguments ...string) *Command {
 	t.Helper()
+	binaryPath := GetBinary(t) // Its build is no part of the command's time.
 	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	t.Cleanup(cancel)
-	command := &Command{Cmd: exec.CommandContext(ctx, GetBinary(t), arguments...), t: t}
+	command := &Command{Cmd: exec.CommandContext(ctx, binaryPath, arguments...), t: t}
 	command.Env = append(os.Environ(), "CUSTODY_PROFILE=")
 	command.Stdout, command.Stderr = &command.stdout, &command.stderr
 	return command

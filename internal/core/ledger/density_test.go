@@ -90,10 +90,13 @@ func getLiveHeapSize() int {
 // The test is not parallel, because it measures the heap of the whole process.
 func TestBytesPerRecord(t *testing.T) {
 	for _, limits := range []struct{ batchLength, heapSize, snapshotSize int }{{fullScaleBatchLength, 240, 140}, {1, 360, 220}} {
-		before := getLiveHeapSize()
-		l := newRotatedArchive(fullScaleRecordCount, limits.batchLength).Ledger
-		heapSize := (getLiveHeapSize() - before) / fullScaleRecordCount
-		snapshotSize := len(l.EncodeSnapshot()) / fullScaleRecordCount
+		// The random hash seeds of its maps vary the size of one ledger by 1%.
+		ledgers, before := make([]*Ledger, 4), getLiveHeapSize()
+		for index := range ledgers {
+			ledgers[index] = newRotatedArchive(fullScaleRecordCount, limits.batchLength).Ledger
+		}
+		heapSize := (getLiveHeapSize() - before) / (len(ledgers) * fullScaleRecordCount)
+		snapshotSize := len(ledgers[0].EncodeSnapshot()) / fullScaleRecordCount
 		t.Logf("in batches of %d, a record has %d bytes on the heap and %d in a snapshot", limits.batchLength, heapSize, snapshotSize)
 		if heapSize > limits.heapSize || snapshotSize > limits.snapshotSize {
 			t.Errorf("expected at most %+v", limits)

@@ -3,6 +3,7 @@ package harness
 import (
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"custody/test/testassert"
@@ -17,9 +18,14 @@ func BuildPreviousRelease(t *testing.T) (binaryPath string) {
 	return BuildRelease(t, previousReleaseCommit)
 }
 
+// releaseBuildMutex serializes BuildRelease. With an empty build cache, ten concurrent builds would each compile every dependency.
+var releaseBuildMutex sync.Mutex
+
 // BuildRelease builds the executable of a commit of this repository.
 func BuildRelease(t *testing.T, commit string) (binaryPath string) {
 	t.Helper()
+	releaseBuildMutex.Lock()
+	defer releaseBuildMutex.Unlock()
 	directory := t.TempDir()
 	if output, err := exec.Command("git", "-C", RepositoryRoot, "archive", "-o", filepath.Join(directory, "source.tar"), commit).CombinedOutput(); err != nil {
 		testassert.SkipOutsideCI(t, "commit %s is unavailable: %v: %s", commit, err, output)
