@@ -27,8 +27,8 @@ const (
 
 // Causes, for errors.Is, with which a wait for protection fails at once. The documents remain stored.
 var (
-	// ErrUnprotectable means that the archive protects no further document: it has too few peers, is full, is not finalized, or has parity off.
-	ErrUnprotectable = errors.New("the archive cannot add parity")
+	// ErrUnprotectable means that the archive cannot guarantee the protection of a further document: it has too few peers, is full, is not finalized, or has parity off.
+	ErrUnprotectable = errors.New("the archive cannot guarantee protection by parity")
 	// ErrParityOff is the case of ErrUnprotectable that the administrator has chosen.
 	ErrParityOff = errors.New("the setting parity is off")
 )
@@ -43,7 +43,7 @@ func newObstacleError(obstacle protocol.ParityObstacle) error {
 	case protocol.ObstacleFormat:
 		cause = errors.New("its upgrade is not complete: the administrator must run 'custody upgrade finalize'")
 	case protocol.ObstacleTooFewPeers:
-		cause = errors.New("it has too few peers that take parity")
+		cause = errors.New("so few peers take parity that the loss of one can destroy a document: add peers")
 	default:
 		cause = errors.New("its peers have no space")
 	}

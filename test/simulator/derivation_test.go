@@ -287,10 +287,11 @@ func TestLongStripeFollowsItsRotatingSources(t *testing.T) {
 func TestBulkLoadGoesBeforeItsEncodingForHalfAnEpoch(t *testing.T) {
 	t.Parallel()
 	size := encodingShape
-	size.objectCount = 64
+	size.objectCount = 300 // Up to 256 waiting documents may get early stripes.
 	runScript(t, size, func(c *cluster) {
 		c.setRotationPaused(true)
-		c.loadLargeObjects(1 << 20)
+		c.RunFor(5 * time.Second)
+		c.loadObjectsByClass(smallObjectSize)
 		derivationCount, startedAt := c.countDerivations(), c.GetNow()
 		for *derivationCount == 0 && c.GetNow()-startedAt < c.epoch {
 			c.assertResult(c.storeFirstObject(), resultOK)

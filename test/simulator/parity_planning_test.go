@@ -54,16 +54,19 @@ func TestStoredDocumentsGetFullStripesAndTheGroupThenRests(t *testing.T) {
 	})
 }
 
+// The group's allowance for early stripes is 471 KB, and a stripe of these documents has at least 1 MiB of parity.
 func TestPartialStripeWaitsForFurtherStoresForAtMostHalfAnEpoch(t *testing.T) {
 	t.Parallel()
 	size := repairShape
-	size.epoch = 10 * time.Minute
+	size.epoch, size.unusedGroupCount = 10*time.Minute, 1000
 	runScript(t, size, func(c *cluster) {
 		c.RunFor(time.Minute)
 		start := c.GetNow()
 		for index := 0; len(c.listStripes()) == 0; index++ {
 			c.assertTrue(c.GetNow()-start <= c.epoch/2+time.Minute, "no stripe exists %s after the first store", c.GetNow()-start)
-			c.storeObjectAt(index)
+			c.runOperations(1, func(cl *client, _ int, done func()) {
+				cl.storeObjects(c.objects[index:index+1], budgetObjectSize, false, done)
+			})
 			c.RunFor(50 * time.Second)
 		}
 		members := c.listStripes()[0].Members

@@ -81,17 +81,21 @@ func TestStripingWaitsForTheImportOfOtherGroups(t *testing.T) {
 	t.Parallel()
 	size := shape{Parity: true, peerCount: 12, groupCount: 2, witnessCount: 3, objectCount: 32, clientCount: 1, epoch: 10 * time.Minute}
 	runOneSeed(t, size, func(c *cluster) {
-		c.RunFor(10 * time.Second)
-		c.loadObjectsByClass(smallObjectSize)
 		// Each store comes well within the minute without stores after which a group is striped.
-		for startedAt := c.GetNow(); c.GetNow()-startedAt < c.epoch/5; c.RunFor(200 * time.Millisecond) {
-			objects := c.listGroupObjects(1, len(c.objects))
-			first := c.Random.IntN(len(objects) - 1)
-			c.runOperations(1, func(cl *client, _ int, done func()) {
-				cl.storeObjects(objects[first:first+2], smallObjectSize, false, done)
-			})
+		importFor := func(duration time.Duration) {
+			for startedAt := c.GetNow(); c.GetNow()-startedAt < duration; c.RunFor(200 * time.Millisecond) {
+				objects := c.listGroupObjects(1, len(c.objects))
+				first := c.Random.IntN(len(objects) - 1)
+				c.runOperations(1, func(cl *client, _ int, done func()) {
+					cl.storeObjects(objects[first:first+2], smallObjectSize, false, done)
+				})
+			}
 		}
-		c.assertTrue(c.countProtectedObjects() == 0, "%d documents were striped during the import, expected 0", c.countProtectedObjects())
+		c.RunFor(10 * time.Second)
+		importFor(c.epoch / 10) // A leader learns of the import from the first batch that it receives.
+		c.loadObjectsByClass(smallObjectSize)
+		importFor(c.epoch / 5)
+		c.assertTrue(len(c.listStripes()) == 0, "group 0 has %d stripes during the import into group 1, expected 0", len(c.listStripes()))
 		c.waitForCondition(c.epoch/5, "every document is protected", func() bool { return c.countProtectedObjects() == len(c.objects) })
 	})
 }

@@ -1,6 +1,9 @@
 package repairplan
 
 import (
+	"cmp"
+	"slices"
+	"sort"
 	"time"
 
 	"custody/internal/protocol"
@@ -35,4 +38,24 @@ func (b Budget) GetBurstSize() int64 { return min(b.EpochSize/burstCount, protoc
 // It is at most one epoch, so that a stripe which alone exceeds the budget does not stop all other repair.
 func (b Budget) GetPause(readSize int64) time.Duration {
 	return time.Duration(min(float64(readSize)/float64(b.EpochSize-b.GetBurstSize()), 1) * float64(b.Epoch))
+}
+
+// Allowance is a token bucket for the parity of documents that do not wait for others to fill their stripes. A stripe of one
+// document has 11 times its bytes until it is replaced. The bucket has the size and the rate of a Budget, and its zero value is full.
+type Allowance struct {
+	spentSize int64
+	spentAt   time.Duration
+}
+
+// TakeDocuments returns the smallest of documents, as many as have stripes that fit the allowance at now. It reorders documents.
+func (a *Allowance) TakeDocuments(documents []Document, budget Budget, now time.Duration) []Document {
+	refilledShare := min(float64(now-a.spentAt)/float64(budget.Epoch), 1)
+	a.spentSize, a.spentAt = max(a.spentSize-int64(refilledShare*float64(budget.EpochSize)), 0), now
+	slices.SortStableFunc(documents, func(left, right Document) int { return cmp.Compare(left.Size, right.Size) })
+	getParitySize := func(count int) int64 {
+		return sumOutputSizes(packDocuments(slices.Clone(documents[:count]), JobProtect))
+	}
+	takenCount := sort.Search(len(documents), func(index int) bool { return a.spentSize+getParitySize(index+1) > budget.EpochSize })
+	a.spentSize += getParitySize(takenCount)
+	return documents[:takenCount]
 }

@@ -120,15 +120,19 @@ func listSources(stripes []Stripe, compacts bool) (sources []source) {
 // repackSources returns the stripes that would replace sources, and reports whether they save enough.
 func repackSources(sources []source) (jobs []Job, isWorthwhile bool) {
 	var members []Document
-	var oldSize, newSize int64
+	var oldSize int64
 	for _, old := range sources {
 		members, oldSize = append(members, old.movable...), oldSize+old.getParitySize()
 	}
 	jobs = packDocuments(members, JobRestripe)
+	return jobs, savesEnough(oldSize, sumOutputSizes(jobs))
+}
+
+func sumOutputSizes(jobs []Job) (size int64) {
 	for _, job := range jobs {
-		newSize += job.getOutputSize()
+		size += job.getOutputSize()
 	}
-	return jobs, savesEnough(oldSize, newSize)
+	return size
 }
 
 // planRestriping replaces the required sources, and as many others as save enough together. The few largest documents of a group

@@ -132,8 +132,7 @@ func (d *deriver) getLane(admission repairplan.Admission) *lane {
 func (d *deriver) replaceJobs(jobs []repairplan.Job) {
 	d.jobs = jobs
 	if len(jobs) > 0 {
-		documentSize := d.leader.GetLedger().GetRecords().Summarize(false, 0, 0).ByteCount
-		d.budget = repairplan.NewBudget(d.getPacedEpoch(), documentSize, d.table.Peers.GetEligibleCount(), d.table.GetArchive().GroupCount)
+		d.budget = d.getBudget()
 		d.startDerivations()
 	}
 }

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"custody/internal/core/ledger/records"
@@ -16,6 +17,11 @@ const (
 	maxPacedEpoch = 10 * time.Minute
 	// Stores have stopped once none has ended for 1/quietDivisor of an epoch.
 	quietDivisor = 10
+	// A version that has lasted for earlyInterval may get its stripe while stores continue. The writes of that time share
+	// the transfers of one derivation, and a document that is overwritten more often causes none.
+	earlyInterval = 2 * time.Second
+	// More than maxEarlyDocumentCount waiting documents are a bulk load.
+	maxEarlyDocumentCount = 256
 	// Stripes that waste space or have a deleted member are replaced every compactionEpochCount epochs. The budget covers
 	// all of a group's stripes within 7 more, so parity that depends on a deleted document is gone long before a day has passed.
 	compactionEpochCount = 6
@@ -36,6 +42,11 @@ const (
 // getPacedEpoch returns the unit of the delays of parity.
 func (c leaderContext) getPacedEpoch() time.Duration {
 	return min(c.table.Orders.GetSettings().Epoch, maxPacedEpoch)
+}
+
+func (c leaderContext) getBudget() repairplan.Budget {
+	documentSize := c.leader.GetLedger().GetRecords().Summarize(false, 0, 0).ByteCount
+	return repairplan.NewBudget(c.getPacedEpoch(), documentSize, c.table.Peers.GetEligibleCount(), c.table.GetArchive().GroupCount)
 }
 
 func (c leaderContext) getStripes() *stripes.Table { return c.leader.GetLedger().GetStripes() }
@@ -68,7 +79,11 @@ type parityPlanner struct {
 	heldBackSince reactor.Instant
 	lastStoreEnd  protocol.Position
 	lastStoreAt   reactor.Instant
-	awaited       map[protocol.ObjectID]bool
+	expedited     map[protocol.ObjectID]protocol.Version // Due although later than dueEnd: a client awaits it, or earlyAllowance has paid for it.
+
+	earlyEnd       protocol.Position // The last applied entry at earlyEndAt.
+	earlyEndAt     reactor.Instant
+	earlyAllowance repairplan.Allowance
 
 	isCompacting      bool
 	compactionStart   protocol.Position
@@ -88,7 +103,7 @@ func newParityPlanner(shared leaderContext, deriver *deriver, holder Holder) *pa
 		// Short terms must not postpone the periodic work for good, so the first compaction follows after one epoch.
 		compactedAt: now - (compactionEpochCount-1)*epoch,
 		blocked:     map[protocol.StripeID]blockedWrite{}, wrong: map[protocol.StripeID]bool{}, sampled: map[protocol.StripeID]protocol.Position{},
-		awaited: map[protocol.ObjectID]bool{},
+		expedited: map[protocol.ObjectID]protocol.Version{},
 	}
 	p.timer = p.reactor.NewTimer(p.planWork)
 	p.getStripes().TakeBlockedSlots() // This replica has collected them as a follower.
@@ -266,40 +281,63 @@ func (p *parityPlanner) describeDocument(source *records.Object) repairplan.Docu
 }
 
 // listNewDocuments holds documents back while stores keep arriving, for at most half an epoch, so that their stripes fill with similar sizes.
-// Even a full stripe waits, because encoding costs three times as much as storing, and would slow a bulk load on the same processors and disks.
+// In a bulk load even a full stripe waits, because encoding costs three times as much as storing, on the same processors and disks.
+// Otherwise a document waits only if its stripe exceeds earlyAllowance.
 func (p *parityPlanner) listNewDocuments() (listed []repairplan.NewDocument) {
 	now, epoch, table := p.reactor.GetNow(), p.getPacedEpoch(), p.getStripes()
 	if !p.isHoldingBack {
 		p.heldBackSince = now
 	}
 	// An import fills one group after another, so this group's stores may have ended long before the archive's.
-	if isQuiet := now-p.lastStoreAt >= epoch/quietDivisor && !p.holder.IsImporting(epoch/quietDivisor); isQuiet || now-p.heldBackSince >= epoch/2 {
+	isImporting := p.holder.IsImporting(epoch / quietDivisor)
+	if isQuiet := now-p.lastStoreAt >= epoch/quietDivisor && !isImporting; isQuiet || now-p.heldBackSince >= epoch/2 {
 		p.dueEnd = p.leader.GetLedger().GetApplied()
 	}
-	awaited, counts, isHeldBack := map[protocol.ObjectID]bool{}, map[bool]int{}, false
+	expedited, counts := map[protocol.ObjectID]protocol.Version{}, map[bool]int{}
+	var heldBack []repairplan.Document
 	for source := range table.IterateUnstriped() {
 		id, version := source.Label.Object, protocol.Position(source.Label.Version)
-		isAwaited := p.awaited[id]
-		if isAwaited {
-			awaited[id] = true
+		isExpedited := p.expedited[id] == source.Label.Version
+		if isExpedited {
+			expedited[id] = source.Label.Version
 		}
-		isBacklog := version <= p.backlogEnd && !isAwaited
-		if counts[isBacklog] >= maxPlannedDocumentCount && !isAwaited || table.GetAvailability(source) != stripes.Available || p.deriver.isDeferred(jobKey{document: id}) {
+		isBacklog := version <= p.backlogEnd && !isExpedited
+		if counts[isBacklog] >= maxPlannedDocumentCount && !isExpedited || table.GetAvailability(source) != stripes.Available || p.deriver.isDeferred(jobKey{document: id}) {
 			continue
 		}
 		switch document := p.describeDocument(source); {
 		case lacksColumnSupport(p.table.Peers, document.Holder):
 			// That holder serves no column, which would fail the whole stripe. Neither its upgrade nor its handoff changes the stripes.
 			p.isPlanPending = true
-		case isAwaited || isBacklog || version <= p.dueEnd:
+		case isExpedited || isBacklog || version <= p.dueEnd:
 			counts[isBacklog]++
 			listed = append(listed, repairplan.NewDocument{Document: document, IsBacklog: isBacklog})
-		default:
-			isHeldBack = true
+		case len(heldBack) <= maxEarlyDocumentCount:
+			heldBack = append(heldBack, document)
 		}
 	}
-	p.awaited, p.isHoldingBack, p.isPlanPending = awaited, isHeldBack, p.isPlanPending || isHeldBack
+	var early []repairplan.Document
+	if !isImporting && len(heldBack) > 0 && len(heldBack) <= maxEarlyDocumentCount {
+		early = p.takeEarlyDocuments(heldBack)
+	}
+	for _, document := range early {
+		expedited[document.Copy.Object] = document.Copy.Version
+		listed = append(listed, repairplan.NewDocument{Document: document})
+	}
+	p.expedited, p.isHoldingBack = expedited, len(early) < len(heldBack)
+	p.isPlanPending = p.isPlanPending || p.isHoldingBack
 	return listed
+}
+
+// takeEarlyDocuments returns those of heldBack that have lasted for earlyInterval and whose stripes fit earlyAllowance. It overwrites heldBack.
+func (p *parityPlanner) takeEarlyDocuments(heldBack []repairplan.Document) []repairplan.Document {
+	now := p.reactor.GetNow()
+	if now-p.earlyEndAt < earlyInterval {
+		return nil
+	}
+	lasting := slices.DeleteFunc(heldBack, func(document repairplan.Document) bool { return protocol.Position(document.Copy.Version) > p.earlyEnd })
+	p.earlyEnd, p.earlyEndAt = p.leader.GetLedger().GetApplied(), now
+	return p.earlyAllowance.TakeDocuments(lasting, p.getBudget(), now)
 }
 
 // removeParity proposes the first part of the removals of plan.

@@ -92,8 +92,8 @@ func (p *parityPlanner) awaitProtection(query *protocol.AwaitProtection) protoco
 		reply.Obstacle = protocol.ObstacleTooFewPeers
 	}
 	for _, document := range unstriped {
-		if id := document.Label.Object; !p.awaited[id] && p.runsParity() && p.hasEnoughHolders() {
-			p.awaited[id] = true
+		if label := document.Label; p.expedited[label.Object] != label.Version && p.runsParity() && p.hasEnoughHolders() {
+			p.expedited[label.Object] = label.Version
 			p.hurryPlan()
 		}
 	}

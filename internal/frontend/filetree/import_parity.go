@@ -16,7 +16,7 @@ const (
 	// maxClassBatchCount is the number of documents in a full transfer of a BulkWriter.
 	maxClassBatchCount = 256
 	// maxClassBatchSize, in bytes, lets the other classes of a stripe follow within minutes on a home uplink.
-	// The leader waits for half an epoch before it makes a partial stripe, which costs up to nine times its documents.
+	// During an import the leader waits for half an epoch before it makes a partial stripe, which costs up to 12 times its documents.
 	maxClassBatchSize = 4 << 20
 	// maxRestoreRoundCount ends an import whose documents keep getting lost before parity protects them.
 	maxRestoreRoundCount = 5
@@ -89,7 +89,7 @@ func (j *importer) awaitProtection(ctx context.Context, partitions *partitionedP
 			j.tracker.waiter.Store(nil)
 			return nil
 		case errors.Is(err, client.ErrUnprotectable):
-			j.tracker.reportWarning("%d documents are stored, but would be lost with their holders, so keep the originals: %v", count, err)
+			j.tracker.reportWarning("%d documents are stored, but can be lost with their holders, so keep the originals: %v", count, err)
 			return nil
 		case err != nil:
 			return fmt.Errorf("%d documents are stored, but unprotected, so keep the originals and run the command again: %w", count, err)
