@@ -19,10 +19,11 @@ const (
 	probeRate = 0.5
 	// maxProbeSize fits in TCP's initial window, so that the first byte and the last arrive together.
 	maxProbeSize = 8 << 10
-	// A probe of a version's protection asks protectionPollCount times in an epoch, at most
-	// maxProtectionProbeCount run at once, and so they add few requests to those of the workload.
-	protectionPollCount     = 40
-	maxProtectionProbeCount = 64
+	// A probe of a version's protection pauses for a tenth of its age, from minProtectionPollInterval to 1/protectionPollCount of an epoch.
+	// At most maxProtectionProbeCount run at once, and so they add few requests to those of the workload.
+	minProtectionPollInterval = 500 * time.Millisecond
+	protectionPollCount       = 40
+	maxProtectionProbeCount   = 64
 )
 
 // drawSmallIndex returns the smallest of many objects, or the first of them with at most maxProbeSize bytes.
@@ -82,7 +83,8 @@ func (t *traffic) probeProtection(ctx context.Context, index int) {
 	}
 	startedAt, counter := time.Now(), t.series[SeriesProtection]
 	writeNumber, _ := t.oracle.getFloor(index)
-	for concurrency.SleepFor(ctx, t.admin.GetSettings().GetEpoch()/protectionPollCount) == nil {
+	maxPause := t.admin.GetSettings().GetEpoch() / protectionPollCount
+	for concurrency.SleepFor(ctx, min(max(time.Since(startedAt)/10, minProtectionPollInterval), maxPause)) == nil {
 		record, err := t.client.StatRecord(ctx, t.Dataset.GetName(index))
 		if latestNumber, _ := t.oracle.getFloor(index); latestNumber != writeNumber {
 			return

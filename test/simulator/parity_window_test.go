@@ -135,6 +135,20 @@ func TestFrequentlyOverwrittenDocumentCausesFewDerivations(t *testing.T) {
 	})
 }
 
+// At the pace of the repair budget these documents would need 6 epochs.
+func TestElectionDoesNotDelayTheProtectionOfAnImport(t *testing.T) {
+	t.Parallel()
+	size := budgetShape
+	size.peerCount, size.unusedGroupCount, size.objectCount, size.epoch = 24, 1000, 320, 10*time.Minute
+	runScript(t, size, func(c *cluster) {
+		c.RunFor(10 * time.Second)
+		c.loadObjectsByClass(32 << 10)
+		c.assertTrue(len(c.listStripes()) == 0, "a stripe exists before the election, so the test shows nothing")
+		c.listHosts(isLeader)[0].restartPeer()
+		c.waitUntilAllAreProtected(c.epoch / 5)
+	})
+}
+
 func TestProtectionWindows(t *testing.T) {
 	if !*measuresWindows {
 		t.Skip("needs -protection-windows")

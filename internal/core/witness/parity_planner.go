@@ -73,8 +73,8 @@ type parityPlanner struct {
 	mayCreateStripes bool            // At the last plan.
 	isRemoving       bool            // A RemoveParity is unapplied.
 
-	backlogEnd    protocol.Position // Documents up to this version were stored before this leader could stripe them.
-	dueEnd        protocol.Position // Documents up to this version have waited long enough for further stores.
+	backlogEnd    protocol.Position // Documents up to this version were stored before this leader saw parity become possible. An election makes no backlog.
+	dueEnd        protocol.Position // Documents up to this version have waited long enough for further stores, or are of an earlier term.
 	isHoldingBack bool              // The last plan had a document that was not due.
 	heldBackSince reactor.Instant
 	lastStoreEnd  protocol.Position
@@ -99,7 +99,7 @@ type parityPlanner struct {
 func newParityPlanner(shared leaderContext, deriver *deriver, holder Holder) *parityPlanner {
 	now, epoch := shared.reactor.GetNow(), shared.getPacedEpoch()
 	p := &parityPlanner{
-		leaderContext: shared, deriver: deriver, holder: holder, isPlanPending: true, lastEnabledAt: now, backlogEnd: shared.leader.GetLedger().GetApplied(),
+		leaderContext: shared, deriver: deriver, holder: holder, isPlanPending: true, lastEnabledAt: now, dueEnd: shared.leader.GetLedger().GetApplied(),
 		// Short terms must not postpone the periodic work for good, so the first compaction follows after one epoch.
 		compactedAt: now - (compactionEpochCount-1)*epoch,
 		blocked:     map[protocol.StripeID]blockedWrite{}, wrong: map[protocol.StripeID]bool{}, sampled: map[protocol.StripeID]protocol.Position{},
@@ -110,11 +110,15 @@ func newParityPlanner(shared leaderContext, deriver *deriver, holder Holder) *pa
 	return p
 }
 
+// allowsParity reports whether the settings and the state of the group permit stripes.
+func (c leaderContext) allowsParity() bool {
+	state := c.leader.GetLedger()
+	return !c.table.Orders.GetSettings().IsParityOff && state.GetFormat() >= protocol.FormatVersioned && !state.GetRecovery().IsClosed()
+}
+
 // runsParity reports whether the leader maintains stripes now.
 func (c leaderContext) runsParity() bool {
-	state := c.leader.GetLedger()
-	return !c.table.Orders.GetSettings().IsParityOff && state.GetFormat() >= protocol.FormatVersioned &&
-		c.leader.IsCurrent() && c.leader.HasAppliedEarlierTerms() && !state.GetRecovery().IsClosed()
+	return c.allowsParity() && c.leader.IsCurrent() && c.leader.HasAppliedEarlierTerms()
 }
 
 func (p *parityPlanner) handleTick() {
@@ -125,11 +129,11 @@ func (p *parityPlanner) handleTick() {
 		// A leader that has just returned from an absence may lack the order that has turned parity on again.
 		p.removeAllStripes()
 	}
-	if !p.runsParity() || !p.hasEnoughHolders() {
+	if !p.allowsParity() || !p.hasEnoughHolders() {
 		p.backlogEnd = p.leader.GetLedger().GetApplied()
 	}
 	if !p.runsParity() {
-		p.isPlanPending, p.deriver.jobs = true, nil
+		p.isPlanPending, p.deriver.jobs, p.dueEnd = true, nil, p.leader.GetLedger().GetApplied()
 		return
 	}
 	p.startPeriodicWork()
@@ -334,6 +338,9 @@ func (p *parityPlanner) takeEarlyDocuments(heldBack []repairplan.Document) []rep
 	now := p.reactor.GetNow()
 	if now-p.earlyEndAt < earlyInterval {
 		return nil
+	}
+	if now-p.lastStoreAt >= earlyInterval/2 { // A burst that has ended shares its stripes.
+		p.earlyEnd = p.leader.GetLedger().GetApplied()
 	}
 	lasting := slices.DeleteFunc(heldBack, func(document repairplan.Document) bool { return protocol.Position(document.Copy.Version) > p.earlyEnd })
 	p.earlyEnd, p.earlyEndAt = p.leader.GetLedger().GetApplied(), now
