@@ -32,6 +32,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Where parity's state lives, and how its rules are checked](parity-state.md)
 - [Stripes in the ledger](stripes-in-the-ledger.md)
 - [Planning stripes and repairs](repair-planning.md)
+- [Early stripes](early-stripes.md)
 - [The encoder](parity-encoder.md)
 - [Placement classes](placement-classes.md)
 - [A read races its holder against a decoder](decoding-reads.md)

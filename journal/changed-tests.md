@@ -496,3 +496,13 @@ No assertion, limit or seed changed. `TestDoctorOfAStoppedPeerAppliesItsStorageL
 | Test | Change |
 |---|---|
 | Every caller of `PauseRotation` and `WaitForSingleCopies` | The pause also waits until each answering peer has the order and no handoff. `TestConfirmedOrderSurvivesKillOfEveryPeer` publishes its order directly, as before. |
+
+## Early stripes
+
+Three simulator tests asserted that documents wait for their stripes, which [a few small ones no longer do](early-stripes.md). Each keeps its time limits. Nobody else has checked them.
+
+| Test | Change |
+|---|---|
+| `TestPartialStripeWaitsForFurtherStoresForAtMostHalfAnEpoch` | Its stripes exceed the allowance. |
+| `TestBulkLoadGoesBeforeItsEncodingForHalfAnEpoch` | The load has 300 small documents instead of 64 large ones, since up to 256 are no bulk load. |
+| `TestStripingWaitsForTheImportOfOtherGroups` | The import begins before the other group's stores, and only that group must have no stripe. The imported group's own 16 documents may get theirs. |
