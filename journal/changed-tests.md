@@ -506,3 +506,20 @@ Three simulator tests asserted that documents wait for their stripes, which [a f
 | `TestPartialStripeWaitsForFurtherStoresForAtMostHalfAnEpoch` | Its stripes exceed the allowance. |
 | `TestBulkLoadGoesBeforeItsEncodingForHalfAnEpoch` | The load has 300 small documents instead of 64 large ones, since up to 256 are no bulk load. |
 | `TestStripingWaitsForTheImportOfOtherGroups` | The import begins before the other group's stores, and only that group must have no stripe. The imported group's own 16 documents may get theirs. |
+
+## Third check
+
+A reader who wrote none of them compared these with their diffs. None hides a loss or a wrong answer.
+
+| Test | Verdict |
+|---|---|
+| `TestPeersUnderAProcessorQuotaRecoverFromAPause` | Stricter than at the second check, and **still weaker than the original.** Peers that spend their quota on uncounted work pass at 50 to 85% of the unlimited rate. The deadlines and the counts are unchanged. |
+| `TestLargeDocumentStreamsInBoundedMemory` | As strict again for an unchunked document: its 64 MiB do not fit into the 32 MB allowed. For chunks, 200 MB exclude only a buffer of nearly the whole document. |
+| `TestLargeDocumentBehavesAsOne` | As strict: the assertion is the same, and 20 chunks exceed the 17 that a reader can have. The former test was wrong. |
+| The pacer's test in `batch_policy_test.go` | Stricter: it keeps each assertion, and adds two for the slow start. It compares with the product's constants, so it did not notice `maxAlertPeriod` going from 25 to 60 s. |
+| `TestHeapTunerBridgesPeriodsWithoutATransfer` | As strict for the new rule. The maximum is now required after two busy periods instead of one, and a new assertion forbids it after one. |
+| The chunk oracle's surplus chunk | **Weaker by one case,** which is a known issue: a chunk of a published upload from before a recovery. It costs space until the document ends, and is never served. No expected-to-fail test has it. |
+| The chunk oracle's ended version after a second recovery | **Wider than its reason:** it also excuses ordinary documents of that family. It excuses keeping a copy, and not serving one. Without it, seed 131 and 199 others now pass, so no tested seed reaches the case. |
+| `PauseRotation` | As strict: only the setup waits longer. The test of a confirmed order still publishes it directly. |
+| `TestPartialStripeWaitsForFurtherStoresForAtMostHalfAnEpoch`, `TestBulkLoadGoesBeforeItsEncodingForHalfAnEpoch` | The same assertions, on the loads to which the rules still apply. |
+| `TestStripingWaitsForTheImportOfOtherGroups` | **Narrower, by design:** the imported group may get stripes, and so may one whose stores precede the import. For the other group it is stricter, since it counts unfinished stripes too. |
