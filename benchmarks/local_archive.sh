@@ -18,10 +18,10 @@ stop_servers() {
 }
 trap stop_servers EXIT
 
-# start_archive also exports CUSTODY_PROFILE and the S3 credentials.
+# start_archive [DEV_FLAG...] also exports CUSTODY_PROFILE and the S3 credentials.
 start_archive() {
   ./custody dev --dir archive --peers "${PEER_COUNT:-100}" --groups "${GROUP_COUNT:-64}" --epoch "${EPOCH:-10m}" \
-    --gateway "$gateway_address" --base-port $((base_port + 10)) &>archive.log &
+    --gateway "$gateway_address" --base-port $((base_port + 10)) "$@" &>archive.log &
   server_pids+=($!)
   until grep -qs '^ready' archive.log; do
     kill -0 $!
