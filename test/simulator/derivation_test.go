@@ -165,8 +165,8 @@ func TestOneDerivationOutlastsBadSources(t *testing.T) {
 // plantedSlots has the first slot without a member.
 const plantedSlots protocol.SlotSet = 1 << 8
 
-// plantWrongRow encodes the documents with one row that has a valid digest of its own, and returns its stripe.
-func (c *cluster) plantWrongRow() protocol.StripeID {
+// injectWrongRow encodes the documents with one row that has a valid digest of its own, and returns its stripe.
+func (c *cluster) injectWrongRow() protocol.StripeID {
 	for _, h := range c.hosts {
 		h.disk.miscomputedSlots = plantedSlots
 	}
@@ -203,7 +203,7 @@ func (c *cluster) waitForCorrectParity(timeout time.Duration) {
 func TestRebuildFindsAndAvoidsAWrongRow(t *testing.T) {
 	t.Parallel()
 	runScript(t, encodingShape, func(c *cluster) {
-		wrong := c.plantWrongRow()
+		wrong := c.injectWrongRow()
 		reports, derivationCount, damaged := c.collectReports(), c.countDerivations(), c.startRebuild()
 		c.waitForCondition(time.Minute, "the stripe is reported", func() bool { return slices.Contains(reports.WrongStripes, wrong) })
 		c.assertTrue(*derivationCount == 1, "the report came from derivation %d, expected the first", *derivationCount)
@@ -217,7 +217,7 @@ func TestFillSpreadsNoWrongRow(t *testing.T) {
 	size := encodingShape
 	size.peerCount = 48 // With fewer, the deletes would wait until their slots have been filled from the members.
 	runScript(t, size, func(c *cluster) {
-		wrong, reports := c.plantWrongRow(), c.collectReports()
+		wrong, reports := c.injectWrongRow(), c.collectReports()
 		// The rows for their slots have no recorded digest, so only the decoded members can show that a source is wrong.
 		c.runOperations(repairplan.LazyMissingCount, func(cl *client, index int, done func()) { cl.deleteObject(c.objects[index], false, done) })
 		c.waitForCorrectParity(time.Hour)

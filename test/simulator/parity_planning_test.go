@@ -89,7 +89,7 @@ func TestAwaitedDocumentIsProtectedAtOnce(t *testing.T) {
 	})
 }
 
-// Only two of the many eligible holders have room, so the one that is not the encoder gets all parity.
+// Only two of the many eligible holders have space, so the one that is not the encoder gets all parity.
 func TestDocumentIsNotCalledProtectedIfOneHolderCanTakeItsStripe(t *testing.T) {
 	t.Parallel()
 	runScript(t, repairShape, func(c *cluster) {

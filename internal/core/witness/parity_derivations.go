@@ -46,7 +46,7 @@ func listJobKeys(job repairplan.Job) (keys []jobKey) {
 type deferral struct {
 	until        reactor.Instant
 	failureCount int
-	lacksSpace   bool // The last search has found no encoder with room for it.
+	lacksSpace   bool // The last search has found no encoder with space for it.
 }
 
 // lane is the state of the derivations with one Admission. Encoders may refuse one kind of work, which must not delay the others.
@@ -95,7 +95,7 @@ func (d *deriver) getRetryDelay(failed *derivation, failureCount int) time.Durat
 	return reactor.Backoff{Min: timing.TickInterval, Max: max(maxDelay, timing.TickInterval)}.GetDelay(failureCount - 1)
 }
 
-// isOutOfSpace reports whether the encoders have no room even for the smallest stripes of new documents.
+// isOutOfSpace reports whether the encoders have no space even for the smallest stripes of new documents.
 func (d *deriver) isOutOfSpace() bool {
 	return slices.ContainsFunc([]repairplan.Admission{{}, {IsUnbudgeted: true}}, func(admission repairplan.Admission) bool {
 		state := d.getLane(admission)

@@ -29,10 +29,10 @@ const (
 	samplingEpochCount = 144
 	samplingDivisor    = 32
 	// A plan takes about 1 µs for each stripe or document that it reads. The next one follows after planPausePerItem for each,
-	// or after hurriedPlanPausePerItem and at least minPlanPause if a client waits. That keeps planning below 1% and 10% of a core.
-	planPausePerItem        = 100 * time.Microsecond
-	hurriedPlanPausePerItem = 10 * time.Microsecond
-	minPlanPause            = 20 * time.Millisecond
+	// or after expeditedPlanPausePerItem and at least minPlanPause if a client waits. That keeps planning below 1% and 10% of a core.
+	planPausePerItem          = 100 * time.Microsecond
+	expeditedPlanPausePerItem = 10 * time.Microsecond
+	minPlanPause              = 20 * time.Millisecond
 	// maxPlannedDocumentCount bounds the recent documents of one plan, and separately the backlog, which keeps its event short.
 	maxPlannedDocumentCount = 16 * protocol.MaxBatchCount
 	// maxRemovedStripeCount keeps the parity objects of one RemoveParity at about one batch, which the list of unconfirmed wipes can hold.
@@ -180,13 +180,13 @@ func (p *parityPlanner) handleApplied() {
 	}
 	for id, slots := range p.getStripes().TakeBlockedSlots() {
 		p.blocked[id] = blockedWrite{p.blocked[id].slots | slots, now}
-		p.hurryPlan()
+		p.expeditePlan()
 	}
 	p.deriver.handleApplied()
 }
 
-func (p *parityPlanner) hurryPlan() {
-	pause := max(time.Duration(p.plannedCount)*hurriedPlanPausePerItem, minPlanPause)
+func (p *parityPlanner) expeditePlan() {
+	pause := max(time.Duration(p.plannedCount)*expeditedPlanPausePerItem, minPlanPause)
 	p.timer.RunWithin(max(p.plannedAt+pause-p.reactor.GetNow(), 0))
 }
 
@@ -267,7 +267,7 @@ func (p *parityPlanner) describeStripe(stripe *stripes.Stripe) repairplan.Stripe
 	}
 	described.BlockedSlots, described.IsCompacted = p.blocked[stripe.ID].slots, protocol.Position(stripe.Created) > p.compactionStart
 	_, described.IsSampled = p.sampled[stripe.ID]
-	// A stripe that was never established is begun anew if it cannot decode, unless it may yet be the only way to an unavailable member.
+	// A stripe that was never established is restarted if it cannot decode, unless it may yet be the only way to an unavailable member.
 	isAbandoned := !stripe.IsDecodable() && (stripe.AvailableMembers == stripe.Members || stripe.IsLost())
 	described.IsRemovable = table.IsRemovable(stripe) && (stripe.IsEstablished || isReplaced || isAbandoned)
 	return described

@@ -94,7 +94,7 @@ func (p *parityPlanner) awaitProtection(query *protocol.AwaitProtection) protoco
 	for _, document := range unstriped {
 		if label := document.Label; p.expedited[label.Object] != label.Version && p.runsParity() && p.hasEnoughHolders() {
 			p.expedited[label.Object] = label.Version
-			p.hurryPlan()
+			p.expeditePlan()
 		}
 	}
 	return reply
