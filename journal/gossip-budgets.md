@@ -114,3 +114,8 @@ The probes stay at 10 s, because a sick peer must get no work after 30 s.
 The last three still visit every record. A year of churn among 12,000 peers leaves 5.3 million IDs, at 15.1 bytes each in a table; the rest of a peer adds under 0.2.
 At 1 million IDs the allocator's rounding makes that 16.5. Those 81 MB a year are the first limit, and a save of the file briefly needs twice as much again.
 An administrator's cache never expired an address, and would have been full after three weeks of daily use.
+
+## The known issue holds for one seed
+
+`TestKnownIssuePeerCostGrowsWithThePopulation` expects a growth above 1.3. Seeds 1 to 3 give 1.296, 1.213 and 1.206 times the handshakes in the storm, and 1.304, 1.224 and 1.155 in the split.
+It uses seed 1, so a change of the schedule will probably make it pass unexpectedly, without any gain. Twice the objects do not raise the growth: seed 0 then gives 1.303 and 1.105.

@@ -15,11 +15,6 @@ type constantRateStream struct {
 	rate    float64
 }
 
-func (s constantRateStream) GetActivityCount() int64 {
-	sentBytes, _ := s.GetProgress()
-	return sentBytes
-}
-
 func (s constantRateStream) GetProgress() (int64, bool) {
 	return int64(s.rate * s.reactor.GetNow().Seconds()), s.rate > 0
 }

@@ -8,33 +8,29 @@ import (
 	"custody/test/simulator/simnet"
 )
 
-// bufferedStream has delivered all its bytes. Its receiver reports progress once a second until reportsEndAt.
-type bufferedStream struct {
+type cancellableStream struct {
 	constantRateStream
-	size                      int64
-	reportsEndAt, cancelledAt time.Duration
+	isCancelled bool
 }
 
-func (s *bufferedStream) GetProgress() (int64, bool) { return s.size, false }
-func (s *bufferedStream) Cancel()                    { s.cancelledAt = s.reactor.GetNow() }
-func (s *bufferedStream) GetActivityCount() int64 {
-	return s.size + int64(min(s.reactor.GetNow(), s.reportsEndAt)/time.Second)
-}
+func (s *cancellableStream) Cancel() { s.isCancelled = true }
 
-func TestDeliveredStreamStallsOnlyAfterItsLastProgressReport(t *testing.T) {
-	for _, reportsEndAt := range []time.Duration{0, 30 * time.Second} {
+func TestStalledStreamIsCancelledUnlessItHasASoleReceiver(t *testing.T) {
+	for _, hasSoleReceiver := range []bool{false, true} {
 		world := simnet.NewWorld(1)
 		process := world.StartProcess(protocol.Caller{ID: 1, Role: protocol.RolePeer}, "host:1")
 		link := New(Config{Reactor: process.Reactor, Shaper: idleShaper{}, OnChange: func() {}}, time.Minute)
-		stream := &bufferedStream{constantRateStream: constantRateStream{reactor: process.Reactor}, size: 1 << 20, reportsEndAt: reportsEndAt}
+		stream := &cancellableStream{constantRateStream: constantRateStream{reactor: process.Reactor}}
 		process.Run(func() {
-			transfer := link.StartTransfer(stream.size, 0)
+			transfer := link.StartTransfer(1<<20, 0)
+			if hasSoleReceiver {
+				transfer.MarkSoleReceiver()
+			}
 			transfer.BeginStream(stream, 0)
-			transfer.MarkSent()
 		})
-		world.RunFor(2 * time.Minute)
-		if stream.cancelledAt < reportsEndAt+stallTimeouts.Min {
-			t.Errorf("the stream was cancelled at %s, expected at least %s after its last report at %s", stream.cancelledAt, stallTimeouts.Min, reportsEndAt)
+		world.RunFor(2 * stallTimeouts.Max)
+		if stream.isCancelled == hasSoleReceiver {
+			t.Errorf("hasSoleReceiver %t: isCancelled is %t, expected the opposite", hasSoleReceiver, stream.isCancelled)
 		}
 	}
 }
