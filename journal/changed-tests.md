@@ -496,6 +496,8 @@ No assertion, limit or seed changed. `TestDoctorOfAStoppedPeerAppliesItsStorageL
 | Test | Change |
 |---|---|
 | Every caller of `PauseRotation` and `WaitForSingleCopies` | The pause also waits until each answering peer has the order and no handoff. `TestConfirmedOrderSurvivesKillOfEveryPeer` publishes its order directly, as before. |
+| `TestExportBesideAPausedHolderWaitsOnlyOnce`, `TestBulkCommandsReportTheDocumentsOfAFrozenHolder` | They export to a tmpfs, because their limits concern the waits for a holder. Limits and workloads are the same. |
+| `TestBytesPerRecord` | The same limits, for the mean of four equal ledgers. |
 
 ## Early stripes
 

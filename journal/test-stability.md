@@ -86,3 +86,13 @@ With about 8 s of setup, eight runs at `0d460566` took 88 to 113 s. Of twelve at
 - **The product.** The administrator named a silent peer to the leaders only if its own directory had no report of that peer's absence. A leader applies a report 8 s after it arrives, so in between nobody excluded the peer.
   `status` and `audit` counted its shards in the same window. A peer is now named during the first 2 minutes of its absence too.
 - **The harness.** `PauseRotation` returned when three peers had the order, so a document could move after a test had noted its holder. It now waits until each peer that answers has the order and no handoff.
+
+## Margins
+
+The tests on a real clock ran on 12 cores with two to three times CI's load for each, and each wait logged its used and its allowed time.
+
+| Finding | Measurement | Change |
+|---|---|---|
+| `TestExportBesideAPausedHolderWaitsOnlyOnce` failed. It timed the disk. | Of 16 exports of 8,000 files, 5 exceeded the 30 s, with up to 96 s. Their files appeared at a steady 64 a second or less, with no gap of a timeout, while 6 GB of other tests' pages were dirty. | Both exports of that size write to a tmpfs. |
+| `TestBytesPerRecord` was one byte from failing. | 357 to 360 bytes in 40 runs, against a limit of 360. | The mean of four ledgers gave 358 or 359 in 12 runs. |
+| About ten tests built the previous release at once. | One build takes 160 CPU-seconds with an empty cache, and 3 with a filled one. A developer's machine never shows this. | The builds are serial. |

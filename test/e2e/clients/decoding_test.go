@@ -24,6 +24,7 @@ import (
 	"custody/test/e2e/harness"
 	"custody/test/testassert"
 	"custody/test/testcluster"
+	"custody/test/testdisk"
 )
 
 // expectContents reads once, because a decodable document must not be refused.
@@ -258,7 +259,8 @@ func TestAuditReportsAStripeWithWrongParity(t *testing.T) {
 
 func TestExportBesideAPausedHolderWaitsOnlyOnce(t *testing.T) {
 	t.Parallel()
-	cluster, source, exported := testcluster.Start(t, harness.GetParityOptions()), t.TempDir(), t.TempDir()
+	// On a disk that other tests keep busy, the fsyncs of the files alone can outlast the timeout.
+	cluster, source, exported := testcluster.Start(t, harness.GetParityOptions()), t.TempDir(), testdisk.MountTmpfs(t, 64<<20).Path
 	files := testcluster.GenerateDocuments("box", 8000, 1000)
 	harness.WriteFileTree(t, source, files)
 	cluster.RunCommand("import", source, "scans").ExpectExitCode(0)

@@ -18,6 +18,7 @@ import (
 	"custody/test/e2e/harness"
 	"custody/test/testassert"
 	"custody/test/testcluster"
+	"custody/test/testdisk"
 )
 
 // exceededTimeout is a timeout that a command cannot wait out, because it is killed first.
@@ -39,7 +40,7 @@ func TestBulkCommandsReportTheDocumentsOfAFrozenHolder(t *testing.T) {
 		counts[record.Holder]++
 	}
 	holder := slices.MaxFunc(cluster.GetPeers(), func(left, right *testcluster.Peer) int { return counts[left.ID] - counts[right.ID] })
-	heldCount, directory := counts[holder.ID], t.TempDir()
+	heldCount, directory := counts[holder.ID], testdisk.MountTmpfs(t, 64<<20).Path // A busy disk needs minutes for the fsyncs.
 	cluster.PausePeer(holder)
 	type report struct {
 		CopiedCount     int `json:"copied_count"`
