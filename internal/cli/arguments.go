@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -21,6 +22,38 @@ func requireFlags(command *cobra.Command, names ...string) {
 			panic(fmt.Sprintf("command %s: %v", command.Name(), err))
 		}
 	}
+}
+
+// explainArgumentErrors replaces the errors of cobra's validators, which call a surplus argument an unknown command, by the command's syntax.
+// A validator keeps its own message by returning a usage error.
+func explainArgumentErrors(validate cobra.PositionalArgs) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		err := validate(command, arguments)
+		if _, isExplained := errors.AsType[*exitError](err); err == nil || isExplained {
+			return err
+		}
+		syntax := command.Parent().CommandPath() + " " + command.Use
+		if last := len(arguments) - 1; last >= 0 && validate(command, arguments[:last]) == nil {
+			return newUsageError("unexpected argument %q, expected '%s'; quote a value that contains a space", arguments[last], syntax)
+		}
+		return newUsageError("the arguments are %q, expected '%s'", arguments, syntax)
+	}
+}
+
+// explainMissingSource adds the order of the command's arguments to err, if that says that sourcePath does not exist.
+func explainMissingSource(command *cobra.Command, sourcePath string, err error) error {
+	if pathErr, found := errors.AsType[*os.PathError](err); found && pathErr.Path == sourcePath && errors.Is(pathErr, os.ErrNotExist) {
+		return fmt.Errorf("%w: check the path, and the order of the arguments in 'custody %s'", err, command.Use)
+	}
+	return err
+}
+
+// checkDestinationName refuses an S3 URL. It is a valid name in the bucket "s3:", so its document would be outside the intended bucket or collection.
+func checkDestinationName(name string) error {
+	if intendedName, isURL := strings.CutPrefix(name, "s3://"); isURL {
+		return newUsageError("%q is a URL, expected a name such as %q", name, intendedName)
+	}
+	return nil
 }
 
 // parseListFile parses a file, or stdin for "-", that must have at least one item.

@@ -72,7 +72,7 @@ const repairStep = "Reconnect the holder's disk, or store the document again wit
 
 var failureClasses = map[protocol.Code]failureClass{
 	protocol.CodeInvalid:            {exitUsage, ""},
-	protocol.CodeDenied:             {exitFailure, "Check the profile's role, or ask the administrator for new credentials."},
+	protocol.CodeDenied:             {exitFailure, "If the cause is the profile, whose role 'custody whoami' shows, ask the administrator for new credentials."},
 	protocol.CodeNotFound:           {exitNotFound, "'custody ls' lists the names that exist."},
 	protocol.CodePreconditionFailed: {exitFailure, "Nothing changed. 'custody stat NAME' shows the current version."},
 	protocol.CodeNoMajority:         {exitRefused, "Retry later. 'custody groups' shows the groups that lack a majority."},

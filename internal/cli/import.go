@@ -34,8 +34,11 @@ To repair lost documents, pass --repair-only. Without it, the command also store
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Directory, options.Prefix = arguments[0], arguments[1]
-			if err := options.Validate(); err != nil {
+			if err := checkDestinationName(options.Prefix); err != nil && !options.RepairOnly { // A repair creates no name.
 				return err
+			}
+			if err := options.Validate(); err != nil {
+				return explainMissingSource(command, options.Directory, err)
 			}
 			if command.Flags().Changed("metadata") {
 				var err error

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net"
 	"time"
 
@@ -81,31 +82,31 @@ func runJoin(app *application, options *joinOptions) error {
 		holdingCost: estimateCost(options.settings, epoch, 1), WithParity: estimateCost(options.settings, epoch, parityTrafficShare),
 	}
 
-	costHeading := "With no limits set, for every %s that the peer holds"
-	if report.IsLimit {
-		costHeading = "Your limits let the peer hold at most %s. At that size"
-	}
 	_, port, _ := net.SplitHostPort(options.settings.Listen)
 	return app.printResult(report, `Created peer %s in %s.
 
 Each document moves on after %s, unless the administrator changes that.
-`+costHeading+`:
-  network  %s up and as much down, while the peer runs (%s each way a month)
-  disk     %s written a day
-That is without parity. With parity, which is the default, about half of what the peer holds moves less often. For %s:
-  network  %s up and as much down (%s each way a month)
-  disk     %s written a day
+With parity, which is the default, `+report.WithParity.formatCost()+`
+If the archive has parity off, `+report.formatCost()+`
 
 Your router needs no setup. Forwarding TCP port %s to this machine helps the archive, but is optional.
 Delete the invitation file now: it holds this peer's key.
 
 Start the peer:  %s
 Then check it:   %s`,
-		report.ID, path, epoch, units.Size(report.HeldBytes), units.Rate(report.BytesPerSecond),
-		units.Size(30*report.DiskWriteBytesPerDay), units.Size(report.DiskWriteBytesPerDay),
-		units.Size(report.WithParity.HeldBytes), units.Rate(report.WithParity.BytesPerSecond),
-		units.Size(30*report.WithParity.DiskWriteBytesPerDay), units.Size(report.WithParity.DiskWriteBytesPerDay), port,
-		options.directory.formatCommand("peer"), options.directory.formatCommand("doctor"))
+		report.ID, path, epoch, port, options.directory.formatCommand("peer"), options.directory.formatCommand("doctor"))
+}
+
+// formatCost returns the end of a sentence, and a line each for the network and the disk.
+// The result belongs in the format of printResult, which would escape the line breaks of an argument.
+func (c holdingCost) formatCost() string {
+	heading := fmt.Sprintf("every %s that the peer holds costs", units.Size(c.HeldBytes))
+	if c.IsLimit {
+		heading = fmt.Sprintf("your limits let the peer hold at most %s, which costs", units.Size(c.HeldBytes))
+	}
+	return fmt.Sprintf(`%s:
+  network  %s up and as much down, while the peer runs (%s each way a month)
+  disk     %s written a day`, heading, units.Rate(c.BytesPerSecond), units.Size(30*c.DiskWriteBytesPerDay), units.Size(c.DiskWriteBytesPerDay))
 }
 
 // estimateCost uses the fact that a peer receives, writes and sends movedShare of what it holds in each epoch.

@@ -57,7 +57,11 @@ It replaces the only copy of an existing document. Empty contents, as from a fai
 				return newUsageError("--meta: %w", err)
 			}
 		}
-		return runPut(command.Context(), app, arguments[0], arguments[1], options, *isForced, *awaitsProtection)
+		name, path := arguments[0], arguments[1]
+		if err := checkDestinationName(name); err != nil {
+			return err
+		}
+		return explainMissingSource(command, path, runPut(command.Context(), app, name, path, options, *isForced, *awaitsProtection))
 	}
 	return command
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -47,10 +46,10 @@ with its documents, and counts in the quorum of 'custody recover-group'.`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			selectsAbsent := command.Flags().Changed("absent-for")
 			if selectsAbsent == (len(arguments) > 0 || options.listPath != "") {
-				return errors.New("expected an ID or --peers FILE, or else --absent-for DURATION")
+				return newUsageError("expected an ID or --peers FILE, or else --absent-for DURATION")
 			}
 			if selectsAbsent && options.absenceDuration <= 0 {
-				return fmt.Errorf("--absent-for is %s, expected a positive duration such as 720h", options.absenceDuration)
+				return newUsageError("--absent-for is %s, expected a positive duration such as 720h", options.absenceDuration)
 			}
 			return nil
 		},

@@ -97,7 +97,7 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 }
 
 // prepareCommands makes every command below parent record its start and accept
-// the durations of package units, and makes a missing or unknown subcommand a usage error.
+// the durations of package units, and makes a missing or unknown subcommand or argument a usage error.
 func (a *application) prepareCommands(parent *cobra.Command) {
 	parent.PersistentFlags().VisitAll(extendDurationFlag)
 	for _, command := range parent.Commands() {
@@ -106,6 +106,8 @@ func (a *application) prepareCommands(parent *cobra.Command) {
 		if run == nil {
 			command.Args = cobra.NoArgs
 			run = func(*cobra.Command, []string) error { return newUsageError("a subcommand is required") }
+		} else if command.Args != nil && !command.HasSubCommands() {
+			command.Args = explainArgumentErrors(command.Args)
 		}
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			a.hasStarted = true

@@ -54,6 +54,9 @@ func (a *application) finalizeUpgrade(ctx context.Context, archive *admin.Admin,
 		return errors.Join(a.printUpgrade(upgrade, "The archive is unchanged."),
 			newExitError(exitRefused, errorTooFewUpgraded, "%w. Upgrade more peers, and repeat the command", err))
 	}
+	if upgrade.IsDryRun && upgrade.PendingGroupCount == 0 {
+		return a.printUpgrade(upgrade, fmt.Sprintf("Every group has format version %d already.", upgrade.FormatVersion))
+	}
 	if upgrade.IsDryRun {
 		return a.printUpgrade(upgrade, fmt.Sprintf("%d groups would rise to format version %d.", upgrade.PendingGroupCount, upgrade.FormatVersion))
 	}

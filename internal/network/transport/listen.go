@@ -26,7 +26,7 @@ func Listen(address string) (net.Listener, error) {
 	config.SetMultipathTCP(false) // Multipath sockets do not support every TCP option.
 	listener, err := config.Listen(context.Background(), "tcp", address)
 	if errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, windowsAddressInUse) {
-		return nil, fmt.Errorf("%w: stop the process that uses the port, or choose another address", err)
+		return nil, fmt.Errorf("%w: stop the process that uses the port, or choose another address with --listen or in peer.toml", err)
 	}
 	return listener, err
 }
