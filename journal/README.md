@@ -138,6 +138,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 ## Interfaces
 
 - [Commands, their input and the guides](commands.md)
+- [Following the guides without knowing the project](following-the-guides.md)
 - [Conflicts, durability and times in import and export](tree-copies.md)
 - [S3 gateway](s3-gateway.md)
 - [S3 at 4 KiB: what limits PUT and GET](s3-small-objects.md)
