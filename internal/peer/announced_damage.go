@@ -27,8 +27,9 @@ func (p *Peer) listDamageSources() (sources []protocol.PeerRecord) {
 		if len(sources) == damageSourceCount {
 			break
 		}
-		if id != p.GetID() && p.table.Peers.IsEligible(id) && !p.table.Peers.IsOutboundOnly(id) {
-			record, _ := p.table.Peers.GetPeer(id)
+		// Until its first save the table has only the invitation's contacts, whose revision is 0 and whose format makes them ineligible.
+		record, _ := p.table.Peers.GetPeer(id)
+		if id != p.GetID() && (p.table.Peers.IsEligible(id) || record.Revision == 0) && !p.table.Peers.IsOutboundOnly(id) {
 			sources = append(sources, record)
 		}
 	}

@@ -48,6 +48,7 @@ func TestPeerThatLostCopiesAcceptsNothingUntilCleared(t *testing.T) {
 	cluster.PutDocuments(held)
 	cluster.EmptyDisk(peer)
 	testassert.RequireNoError(t, os.Remove(filepath.Join(peer.DataDirectory, "damage")))
+	testassert.RequireNoError(t, os.RemoveAll(filepath.Join(peer.DataDirectory, "directory"))) // As if the peer had not saved it yet.
 	cluster.StartPeer(peer)
 	harness.ExpectOutputText(t, harness.RunOnPeerDirectory(cluster, peer, "doctor").ExpectExitCode(1).Stdout, "--clear-damage")
 	for index := range 20 {
