@@ -497,6 +497,8 @@ No assertion, limit or seed changed. `TestDoctorOfAStoppedPeerAppliesItsStorageL
 |---|---|
 | Every caller of `PauseRotation` and `WaitForSingleCopies` | The pause also waits until each answering peer has the order and no handoff. `TestConfirmedOrderSurvivesKillOfEveryPeer` publishes its order directly, as before. |
 | `TestExportBesideAPausedHolderWaitsOnlyOnce`, `TestBulkCommandsReportTheDocumentsOfAFrozenHolder` | They export to a tmpfs, because their limits concern the waits for a holder. Limits and workloads are the same. |
+| `TestRecoverGroupFromSurvivorThatLacksCommits`, `…WithoutSurvivors`, `…ResumesWhenHolderReturns`, `…PostponesCopyWithReadError…` | The exact count of adopted documents comes from the group's ledger, and `adopted_count` may be lower. `TestRecoverGroupAdoptsCopyThatIsListedDuringReadError` and the simulator still require its exact value. |
+| `TestPeerThatLostCopiesAcceptsNothingUntilCleared` | Stricter: the emptied peer also lacks its directory file. |
 | `TestBytesPerRecord` | The same limits, for the mean of four equal ledgers. |
 
 ## Early stripes

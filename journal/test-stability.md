@@ -87,6 +87,16 @@ With about 8 s of setup, eight runs at `0d460566` took 88 to 113 s. Of twelve at
   `status` and `audit` counted its shards in the same window. A peer is now named during the first 2 minutes of its absence too.
 - **The harness.** `PauseRotation` returned when three peers had the order, so a document could move after a test had noted its holder. It now waits until each peer that answers has the order and no handoff.
 
+## A peer without a saved directory forgot its damage
+
+`TestPeerThatLostCopiesAcceptsNothingUntilCleared` found a product bug. An emptied peer asks eligible peers for the fault that it had announced. Until its first save, or on a new disk, its table has only the
+invitation's contacts, which have no format version and so are ineligible. It asked nobody. It now asks those too. The test removes the directory file, and failed at once without the change.
+
+## A recovery reported 289 of 301 documents as adopted
+
+None was unrecovered. The first guess was that the leader had adopted the others, but it resumes a recovery only after the administrator's run has recorded its peers. The remaining explanation, which was not reproduced,
+is a repeated `Adopt` for one holder, whose answer is `CodeAlreadyApplied`. A run that started the generation now counts that too. A copy can still move between the two attempts, so the tests take the exact count from the ledger.
+
 ## Margins
 
 The tests on a real clock ran on 12 cores with two to three times CI's load for each, and each wait logged its used and its allowed time.

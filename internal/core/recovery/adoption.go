@@ -54,7 +54,9 @@ func (g *groupRun) removeCandidates(command *protocol.Adopt, codes []protocol.Co
 		return
 	}
 	for index, label := range command.Labels {
-		if codes[index] == protocol.CodeOK && !isAdopted[label.Object] {
+		// In a generation that this run has started, CodeAlreadyApplied answers the repetition of a command whose reply was lost.
+		isApplied := codes[index] == protocol.CodeOK || codes[index] == protocol.CodeAlreadyApplied && !g.IsResumed
+		if isApplied && !isAdopted[label.Object] {
 			isAdopted[label.Object] = true
 			if !command.LacksBytes && !label.Object.IsParity() {
 				g.AdoptedCount++

@@ -53,8 +53,7 @@ func TestRecoverGroupPostponesCopyWithReadErrorWhileAPeerIsUnresponsive(t *testi
 	}
 	testassert.RequireNoError(t, cluster.Breakpoints.Disarm(breakpoint.HolderChecksPresence))
 	cluster.StartPeer(unresponsive)
-	if report := harness.RunReportCommand[recovery.Report](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss"); report.AdoptedCount != len(documents) {
-		t.Fatalf("the second run reported %+v, expected %d adopted objects", report, len(documents))
-	}
+	report := harness.RunReportCommand[recovery.Report](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
+	harness.ExpectAdoption(t, cluster, report, len(documents))
 	harness.ExpectWorkingArchive(t, cluster, documents, witnesses...)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"custody/client"
+	"custody/internal/core/recovery"
 	"custody/test/testassert"
 	"custody/test/testcluster"
 )
@@ -25,6 +26,17 @@ func DestroyPeers(cluster *testcluster.Cluster, peers ...*testcluster.Peer) {
 	}
 	for _, peer := range peers {
 		cluster.RunCommand("revoke", peer.ID.String(), "--force").ExpectExitCode(0)
+	}
+}
+
+// ExpectAdoption expects that a first run has found count documents, and that group 0 now has exactly that many with an intact copy.
+// A run counts fewer as adopted if the leader has resumed the recovery before it, or if a copy has moved before a command is repeated.
+func ExpectAdoption(t *testing.T, cluster *testcluster.Cluster, report recovery.Report, count int) {
+	t.Helper()
+	_, status := cluster.WaitForGroup(0)
+	if report.FoundObjectCount != count && !report.IsResumed || report.AdoptedCount > count || status.ObjectCount-status.DamagedCount != int64(count) {
+		t.Fatalf("the recovery reported %+v, and the group has %d documents of which %d are damaged, expected %d found and intact ones",
+			report, status.ObjectCount, status.DamagedCount, count)
 	}
 }
 

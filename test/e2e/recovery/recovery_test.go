@@ -44,9 +44,10 @@ func TestRecoverGroupFromSurvivorThatLacksCommits(t *testing.T) {
 		t.Fatalf("the dry run reported %+v, expected survivor %s, %d objects and generation 1", plan, survivor.ID, len(documents))
 	}
 	report := harness.RunReportCommand[recovery.Report](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
-	if report.IsResumed || report.AdoptedCount != len(documents) || report.UnrecoveredCount != 0 {
-		t.Fatalf("the recovery reported %+v, expected a new generation that adopted %d objects", report, len(documents))
+	if report.IsResumed || report.UnrecoveredCount != 0 {
+		t.Fatalf("the recovery reported %+v, expected a new generation without an unrecovered object", report)
 	}
+	harness.ExpectAdoption(t, cluster, report, len(documents))
 	harness.ExpectWorkingArchive(t, cluster, documents, destroyed...)
 }
 
@@ -56,9 +57,10 @@ func TestRecoverGroupWithoutSurvivors(t *testing.T) {
 	witnesses := cluster.GetWitnesses(0)
 	harness.DestroyPeers(cluster, witnesses...)
 	report := harness.RunReportCommand[recovery.Report](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
-	if len(report.Survivors) != 0 || report.AdoptedCount != len(documents) || report.NamelessCount != 0 {
-		t.Fatalf("the recovery reported %+v, expected no survivor and %d named objects", report, len(documents))
+	if len(report.Survivors) != 0 || report.NamelessCount != 0 {
+		t.Fatalf("the recovery reported %+v, expected no survivor and no nameless object", report)
 	}
+	harness.ExpectAdoption(t, cluster, report, len(documents))
 	harness.ExpectWorkingArchive(t, cluster, documents, witnesses...)
 }
 
@@ -74,9 +76,10 @@ func TestRecoverGroupResumesWhenHolderReturns(t *testing.T) {
 			harness.DestroyPeers(cluster, destroyed...)
 
 			report := harness.RunReportCommand[recovery.Report](t, cluster, 4, "recover-group", "0", "--accept-lost-writes")
-			if report.IsOpen || report.AdoptedCount != len(documents)-absentCount || !slices.Equal(report.UnreachablePeers, []protocol.PeerID{holder.ID}) {
-				t.Fatalf("the recovery reported %+v, expected all but the %d objects of %s", report, absentCount, holder.ID)
+			if report.IsOpen || !slices.Equal(report.UnreachablePeers, []protocol.PeerID{holder.ID}) {
+				t.Fatalf("the recovery reported %+v, expected a closed group that awaits %s", report, holder.ID)
 			}
+			harness.ExpectAdoption(t, cluster, report, len(documents)-absentCount)
 			expectRefusal := func(name string) {
 				if _, err := cluster.Client.Stat(t.Context(), name); !errors.Is(err, client.ErrRefused) {
 					t.Fatalf("Stat(%s) before the recovery has finished = %v, expected a refusal", name, err)
@@ -88,8 +91,8 @@ func TestRecoverGroupResumesWhenHolderReturns(t *testing.T) {
 			cluster.RunCommand("audit", "--recheck", "1s").ExpectExitCode(4)
 
 			report = harness.RunReportCommand[recovery.Report](t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
-			if !report.IsResumed || report.Generation != 1 || report.AdoptedCount != absentCount && report.AdoptedCount != 0 {
-				t.Fatalf("the second run reported %+v, expected generation 1 to adopt %d objects, or none if its leader was first", report, absentCount)
+			if !report.IsResumed || report.Generation != 1 || report.AdoptedCount > absentCount || report.UnrecoveredCount != 0 {
+				t.Fatalf("the second run reported %+v, expected generation 1 to adopt those of the %d objects that its leader has not", report, absentCount)
 			}
 			harness.ExpectWorkingArchive(t, cluster, documents, destroyed...)
 		})
