@@ -106,3 +106,16 @@ The tests on a real clock ran on 12 cores with two to three times CI's load for 
 | `TestExportBesideAPausedHolderWaitsOnlyOnce` failed. It timed the disk. | Of 16 exports of 8,000 files, 5 exceeded the 30 s, with up to 96 s. Their files appeared at a steady 64 a second or less, with no gap of a timeout, while 6 GB of other tests' pages were dirty. | Both exports of that size write to a tmpfs. |
 | `TestBytesPerRecord` was one byte from failing. | 357 to 360 bytes in 40 runs, against a limit of 360. | The mean of four ledgers gave 358 or 359 in 12 runs. |
 | About ten tests built the previous release at once. | One build takes 160 CPU-seconds with an empty cache, and 3 with a filled one. A developer's machine never shows this. | The builds are serial. |
+
+## Other waits above half of their 2 minutes
+
+The harness logged each command and wait in three runs of the suite on a shared machine.
+
+| Wait | Longest | Cause |
+|---|---|---|
+| `FillPeer` on three mounted file systems | 69 to 88 s, all in one run | Probably the shared disk. On an ordinary file system, two copies need 6 to 37 stores and under 3 s. |
+| `bench` in `TestBenchOnHomeLinksReportsItsReferences` | 80 s | Mostly its fixed phases: it takes 74 s alone. |
+| `bench` in `e2e/handoff` | 73 s | Not examined. |
+| `TestMonthlyLimitHoldsAtTheNetworkInterface` | 69 s | About 8 MB at the upload ceiling of 1 Mbit/s. |
+| `TestPeerHandsOffBeforeItsHoursEndAndReturnsWithTheNext` | 64 s | The test's active hours. |
+| `TestReceiverCutOffAfterCommitKeepsItsCopy` | 61 s | The time after which a document is overdue. |
