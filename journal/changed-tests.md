@@ -527,3 +527,7 @@ A reader who wrote none of them compared these with their diffs. None hides a lo
 | `PauseRotation` | As strict: only the setup waits longer. The test of a confirmed order still publishes it directly. |
 | `TestPartialStripeWaitsForFurtherStoresForAtMostHalfAnEpoch`, `TestBulkLoadGoesBeforeItsEncodingForHalfAnEpoch` | The same assertions, on the loads to which the rules still apply. |
 | `TestStripingWaitsForTheImportOfOtherGroups` | **Narrower, by design:** the imported group may get stripes, and so may one whose stores precede the import. For the other group it is stricter, since it counts unfinished stripes too. |
+| The four tests that call `ExpectAdoption` | As strict on the archive, whose exact count of intact documents they now take from the ledger. **Weaker on the report:** an `adopted_count` of 0 would pass them. |
+| The two exports to a tmpfs | The same limits and workloads. They now need root, and are skipped without it outside CI. |
+| `TestBytesPerRecord`, the timeout of `NewCommand`, `TestPeerThatLostCopiesAcceptsNothingUntilCleared` | As strict; the last is stricter. |
+| `TestDeliveredStreamStallsOnlyAfterItsLastProgressReport`, removed | It went with the unreleased rule that it tested. Its successor requires both the cancellation and its absence. |
