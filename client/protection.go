@@ -43,7 +43,7 @@ func newObstacleError(obstacle protocol.ParityObstacle) error {
 	case protocol.ObstacleFormat:
 		cause = errors.New("its upgrade is not complete: the administrator must run 'custody upgrade finalize'")
 	case protocol.ObstacleTooFewPeers:
-		cause = errors.New("so few peers take parity that the loss of one can destroy a document: add peers")
+		cause = errors.New("it has too few peers to keep the objects of a stripe apart: add peers")
 	default:
 		cause = errors.New("its peers have no space")
 	}
