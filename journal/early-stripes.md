@@ -18,3 +18,38 @@ The first version packed all documents and then chose stripes, so a small docume
 
 A new leader took every document without a stripe for the backlog of an upgrade, which has the repair budget. Among 3,240 peers, 2 of 256 groups therefore needed 10 minutes instead of one to protect an import.
 The ledger has no time of a store, and does not know when the setting changed. So only a leader that has itself seen parity become possible has a backlog. The price is that an election within the first epochs of an upgrade lets that group encode at the pace of an import.
+
+## Measurements
+
+Real processes, one run each on four shared cores: `custody bench --links home --epoch 10m --objects 2400 --writes 0.24 --reads 0 --seed 1`, which is 24 homes with lognormal documents. 4 to 7% of the emulator's packets were late.
+
+| | Writes timed | Median | p99 | Stored over the documents' bytes, after 12 minutes | CPU of a peer in the next 30 s |
+|---|---|---|---|---|---|
+| Before | 23 | 142 s | 297 s | 2.68 | 0.69% of a core |
+| After | 172, in a second run with `--duration 12m` | 7.1 s | 24 s | 2.89 | 0.69% |
+
+
+
+## The daily cycle
+
+`custody bench --scenario daily-cycle --peers 100 --witnesses 7 --groups 4 --objects 4000 --epoch 60s --reads 100` had answered 93.3% of the reads at 30 writes a second. With early stripes one run answered **99.19%**.
+
+- **The lost majority** did not recur: one sample lacked a leader, and no read of the day was refused for it. The earlier run left no logs, so its cause is inferred. I had expected that writes delay a learner, but all 44 replacements ended 30 to 38 s after the witness fell silent, of which 30 s are the timeout.
+  The scenario shortens the day 144 times, and not that timeout, so five more peers fall asleep within it. A Monte Carlo model of 40,000 days, with serial repairs of 1 to 8 s, has one of four groups lose its majority in 41% of the runs, and in 34% with instant repairs.
+  With a day of 20 minutes it has 1.9%, and with one of an hour none. The outage then lasts until a sleeper wakes, which fits the 145 s. No code was changed for it.
+- **The remaining 0.8%** were reads of absent holders; the report's example had no stripe. That fits the window: 30 versions a second, unprotected for 6 s, on 80 holders of which one falls asleep every 6 s, strand 0.4 a second. Each stays so for about 80 s, which makes 30 of 4,000.
+
+## Protection at 83% of the goodput
+
+Parity starts only while no document is due, and on such a link one always is. Protection sends each byte about twice more, as a column and as parity, so the remaining 17% need 2 × 0.83 ÷ 0.17 = 10 epochs at best. Rotating that parity then raises the load to 97%.
+The trial let an encoder's outputs start first unless a document had been held for a limit. Simulator, one seed, 18 homes, 4,482 documents of 500 KB, a 60 s epoch:
+
+| Limit | Protected after 12 epochs | Longest hold; in the last epoch |
+|---|---|---|
+| **Documents always first**, after 11 epochs | 7% | 84 s; 62 s |
+| 45 s | 14% | 88 s; 62 s |
+| 52 s | 26% | 84 s; 62 s |
+| 60 s | 83% | 92 s; 76 s |
+| 70 s, stopped after 2 epochs | 32% | 108 s |
+
+Every useful limit pays with the lateness of documents, and one came within 12 s of breaking P5. None shipped. At 47% of the goodput, the unchanged rule protects everything within 4 epochs.
