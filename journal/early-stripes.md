@@ -28,6 +28,21 @@ Real processes, one run each on four shared cores: `custody bench --links home -
 | Before | 23 | 142 s | 297 s | 2.68 | 0.69% of a core |
 | After | 172, in a second run with `--duration 12m` | 7.1 s | 24 s | 2.89 | 0.69% |
 
+The simulator, with `-run ProtectionWindows -protection-windows`: one seed, 24 peers, one group of only 512 documents, a 10-minute epoch. Each cell has before → after. Streams include rotation and stores.
+
+| Overwrites | Median, s | p99, s | Derivations | Streams | Peak of the stored bytes |
+|---|---|---|---|---|---|
+| 4 KiB every 34 s | 124 → 3.4 | 280 → 4.0 | 32 → 129 | 2,435 → 3,677 | 3.4 → 5.1 |
+| 4 KiB every second | 126 → 3.6 | 296 → 5.1 | 124 → 347 | 918 → 3,131 | 3.6 → 6.7 |
+| 4 KiB every 100 ms | 94 → 4.0 | 174 → 6.1 | 120 → 282 | 705 → 1,863 | 2.9 → 5.3 |
+| The same on 3 documents | 61 → 3.9 | 61 → 3.9 | 3 → 3 | 65 → 41 | 2.0 → 2.0 |
+| 500 KB every 34 s | 105 → 6.8 | 301 → 8.3 | 35 → 118 | 2,380 → 3,521 | 2.6 → 4.0 |
+| 500 KB every 2 s | 147 → 7.0 | 311 → 10.7 | 48 → 227 | 855 → 2,328 | 3.0 → 5.3 |
+
+Eight epochs later every run stored at most 2.02 times its documents, and no hold exceeded the epoch. The peak is 11 times the bytes written since the last restriping, so it matters only in a group that is rewritten within hours.
+Nothing else delayed a due version there: new stripes have their own derivations, outside the repair budget. With sleepers the p99 is their absence, since a version whose holder sleeps first waits for it.
+
+Loads are no slower. With `--peers 20 --groups 16 --epoch 10m --phases load`, alternating twice: 13,900 and 24,100 → 26,600 and 25,700 objects a second in bulk, and 1,040 and 830 → 1,100 and 1,060 with `--load put`.
 
 
 ## The daily cycle
