@@ -160,6 +160,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [What further seeds of the simulator showed](further-simulator-seeds.md)
 - [Fault harness](fault-harness.md)
 - [Independent check of the promises](promise-check.md)
+- [Final check of the promises](final-promise-check.md)
 - [Intermittent test failures](test-stability.md)
 - [Review of the stated limits](stated-limits.md)
 - [Review of the changed tests](changed-tests.md)
