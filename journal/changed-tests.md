@@ -499,6 +499,10 @@ No assertion, limit or seed changed. `TestDoctorOfAStoppedPeerAppliesItsStorageL
 | `TestExportBesideAPausedHolderWaitsOnlyOnce`, `TestBulkCommandsReportTheDocumentsOfAFrozenHolder` | They export to a tmpfs, because their limits concern the waits for a holder. Limits and workloads are the same. |
 | `TestRecoverGroupFromSurvivorThatLacksCommits`, `…WithoutSurvivors`, `…ResumesWhenHolderReturns`, `…PostponesCopyWithReadError…` | The exact count of adopted documents comes from the group's ledger, and `adopted_count` may be lower. `TestRecoverGroupAdoptsCopyThatIsListedDuringReadError` and the simulator still require its exact value. |
 | `TestPeerThatLostCopiesAcceptsNothingUntilCleared` | Stricter: the emptied peer also lacks its directory file. |
+| `TestSweepReportsExactlyTheSilentTargets` | The same limit for the mean of eight sweeps on the very slow link. Each result is still exact. |
+| `encoding/secrecy_test.go` | It ignores the first 8 bytes, of which 7 are the public version and lengths. |
+| `test/history` | An equivalent model that counts unknown writes, with five further cases in its test. |
+| `TestSmallArchiveKeepsItsPromises` | **More lenient:** the first stores no longer count towards the hang timeout of the faults and the recovery. No limit of a promise changed. |
 | `TestBytesPerRecord` | The same limits, for the mean of four equal ledgers. |
 
 ## Early stripes

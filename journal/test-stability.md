@@ -105,6 +105,10 @@ The tests on a real clock ran on 12 cores with two to three times CI's load for 
 |---|---|---|
 | `TestExportBesideAPausedHolderWaitsOnlyOnce` failed. It timed the disk. | Of 16 exports of 8,000 files, 5 exceeded the 30 s, with up to 96 s. Their files appeared at a steady 64 a second or less, with no gap of a timeout, while 6 GB of other tests' pages were dirty. | Both exports of that size write to a tmpfs. |
 | `TestBytesPerRecord` was one byte from failing. | 357 to 360 bytes in 40 runs, against a limit of 360. | The mean of four ledgers gave 358 or 359 in 12 runs. |
+| `TestSweepReportsExactlyTheSilentTargets` failed in 5 of 52 runs, on a simulated clock. | The order of goroutines gives 555.9 to 560.4 s, against a limit of 560. | That case takes the mean of eight sweeps. |
+| `TestVanishedWitnessRevealsNoDocumentADayAfterItsDelete` failed with 8 "recovered" bytes. | The first 8 bytes of a sealed object have 7 of version and lengths. With 22 pairs of equally long names, they match in about 8% of the runs. | The comparison starts after them. |
+| The linearizability check of `TestRotationSurvivesRandomKills` timed out under the race detector. | Many writes had an unknown outcome, and the search is exponential in those. | Unknown deletes and unread unknown puts are counters in the model. |
+| `TestSmallArchiveKeepsItsPromises` reached its hang timeout. | Its first stores take 6 s alone, and took 40, 66, 142 and 287 s beside the other tests. | The timeout starts again after them. |
 | About ten tests built the previous release at once. | One build takes 160 CPU-seconds with an empty cache, and 3 with a filled one. A developer's machine never shows this. | The builds are serial. |
 
 ## Other waits above half of their 2 minutes

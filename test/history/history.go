@@ -34,17 +34,55 @@ type access struct {
 	value   string
 	// needsDocument marks a delete that succeeded, which it can only if the name exists.
 	needsDocument bool
+	isDeferred    bool // See deferUnknownWrites.
+}
+
+// register also counts the deferred writes that have been sent and have not taken effect.
+type register struct {
+	value                                 string
+	deferredPutCount, deferredDeleteCount int
 }
 
 var registerModel = porcupine.Model{
-	Init: func() any { return absent },
+	Init: func() any { return register{value: absent} },
 	Step: func(state, input, _ any) (bool, any) {
-		operation := input.(access)
-		if operation.isWrite {
-			return !operation.needsDocument || state != absent, operation.value
+		next, operation := state.(register), input.(access)
+		switch {
+		case operation.isDeferred && operation.value == absent:
+			next.deferredDeleteCount++
+		case operation.isDeferred:
+			next.deferredPutCount++
+		case operation.needsDocument && next.value == absent:
+			next.deferredPutCount--
+		case operation.isWrite:
+			next.value = operation.value
+		case operation.value == absent && next.value != absent:
+			next.value = absent
+			next.deferredDeleteCount--
+		default:
+			return next.value == operation.value, next
 		}
-		return state == operation.value, state
+		return next.deferredPutCount >= 0 && next.deferredDeleteCount >= 0, next
 	},
+}
+
+// deferUnknownWrites keeps the search from trying every subset of the writes with an unknown outcome. A put whose value nobody has read
+// can matter only to a successful delete, and such a delete only to a "not found". Each becomes a credit, from its start on, for that operation.
+func deferUnknownWrites(operations []porcupine.Operation) []porcupine.Operation {
+	isRead := map[string]bool{}
+	for _, operation := range operations {
+		if input := operation.Input.(access); !input.isWrite && input.value != absent {
+			isRead[input.value] = true
+		}
+	}
+	operations = slices.Clone(operations)
+	for index, operation := range operations {
+		if input := operation.Input.(access); operation.Return == math.MaxInt64 && !isRead[input.value] {
+			input.isDeferred = true
+			operations[index].Input, operations[index].Return = input, operation.Call
+		}
+	}
+	return operations
 }
 
 // Recorder is the history of some names that start absent. It is safe for concurrent use.
@@ -158,7 +196,7 @@ func (r *Recorder) Check() error {
 		return fmt.Errorf("%d operations were neither answered nor refused; the first: %w", len(r.failures), r.failures[0])
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.operations)) {
-		if result := porcupine.CheckOperationsTimeout(registerModel, r.operations[name], checkTimeout); result != porcupine.Ok {
+		if result := porcupine.CheckOperationsTimeout(registerModel, deferUnknownWrites(r.operations[name]), checkTimeout); result != porcupine.Ok {
 			return fmt.Errorf("the check of the history of %s gave %s:\n%s", name, result, formatOperations(r.operations[name]))
 		}
 	}

@@ -37,6 +37,34 @@ func TestCheckClassifiesHistories(t *testing.T) {
 			r.BeginDelete(name)(nil)
 			r.BeginDelete(name)(nil)
 		}},
+		"unread unknown put allows one further delete": {isLegal: true, record: func(r *Recorder) {
+			r.BeginPut(name, "new")(client.ErrOutcomeUnknown)
+			r.BeginDelete(name)(nil)
+			r.BeginDelete(name)(nil)
+		}},
+		"unread unknown put allows no earlier delete": {record: func(r *Recorder) {
+			r.BeginDelete(name)(nil)
+			r.BeginDelete(name)(nil)
+			r.BeginPut(name, "new")(client.ErrOutcomeUnknown)
+		}},
+		"unknown delete lands late": {isLegal: true, record: func(r *Recorder) {
+			r.BeginDelete(name)(client.ErrOutcomeUnknown)
+			r.BeginPut(name, "new")(nil)
+			r.BeginGet(name)("", client.ErrNotFound)
+		}},
+		"unknown delete lands twice": {record: func(r *Recorder) {
+			r.BeginDelete(name)(client.ErrOutcomeUnknown)
+			r.BeginGet(name)("", client.ErrNotFound)
+			r.BeginPut(name, "new")(nil)
+			r.BeginGet(name)("", client.ErrNotFound)
+		}},
+		"stale read among many unknown writes": {record: func(r *Recorder) {
+			for range 100 {
+				r.BeginPut(name, "unread")(client.ErrOutcomeUnknown)
+			}
+			r.BeginPut(name, "new")(nil)
+			r.BeginGet(name)("old", nil)
+		}},
 		"undocumented error": {record: func(r *Recorder) { r.BeginGet(name)("", errors.New("unclassified")) }},
 	} {
 		recorder := NewRecorder()

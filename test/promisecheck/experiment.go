@@ -24,7 +24,7 @@ const (
 	peersPerGroup = 4
 	// rotationGracePeriod is the 60 s of P5. It also bounds each other wait for the archive after the faults.
 	rotationGracePeriod = time.Minute
-	// hangTimeout, added to the period with faults, ends a run that hangs. It starts again after the recovery, and after the damage phase.
+	// hangTimeout, added to the period with faults, ends a run that hangs. It starts again after the first stores, the recovery and the damage phase.
 	hangTimeout = 6 * time.Minute
 	// homeSweepAllowance extends hangTimeout on the home network, where reading every name once takes minutes.
 	homeSweepAllowance = 6 * time.Minute
@@ -156,6 +156,7 @@ func (e *experiment) runPhases(ctx context.Context, hangTimer *time.Timer) error
 	if e.homes != nil {
 		e.archive.Homes.SetShaping(true)
 	}
+	hangTimer.Reset(e.splitDuration + e.faultDuration + e.getHangTimeout())
 	e.printProgress("stored %d documents; faults begin", len(e.names.all))
 	if err := e.runRandomFaults(ctx, workers); err != nil {
 		return err

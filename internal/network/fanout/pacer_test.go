@@ -97,12 +97,12 @@ func TestSweepReportsExactlyTheSilentTargets(t *testing.T) {
 	const fast, millisecond = time.Microsecond, time.Millisecond
 	for name, scenario := range map[string]struct {
 		replyDuration, roundTrip, serviceDuration, stallDuration, maxDuration time.Duration
-		firstDeadTarget, deadCount                                            int
+		firstDeadTarget, deadCount, runCount                                  int
 		firstLivePeer                                                         protocol.PeerID
 	}{
 		"fast link":                   {replyDuration: fast, roundTrip: 100 * millisecond, maxDuration: time.Second},
 		"slow link":                   {replyDuration: 20 * millisecond, maxDuration: 25 * time.Second},
-		"very slow link":              {replyDuration: 500 * millisecond, maxDuration: 560 * time.Second},
+		"very slow link":              {replyDuration: 500 * millisecond, maxDuration: 560 * time.Second, runCount: 8},
 		"long round trip":             {replyDuration: fast, roundTrip: 2 * time.Second, deadCount: 8, maxDuration: 20 * time.Second},
 		"slow archive":                {replyDuration: fast, serviceDuration: 4 * time.Second, maxDuration: 10 * time.Second},
 		"outage":                      {replyDuration: fast, deadCount: 424, maxDuration: testReplyTimeout + 2*time.Second},
@@ -113,18 +113,25 @@ func TestSweepReportsExactlyTheSilentTargets(t *testing.T) {
 		"stalled link":                {replyDuration: millisecond, stallDuration: 2 * testReplyTimeout, maxDuration: 3 * testReplyTimeout},
 		"outage behind a stalled one": {replyDuration: millisecond, stallDuration: 2 * testReplyTimeout, deadCount: 8, maxDuration: 4 * testReplyTimeout},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			link := &modelLink{replyDuration: scenario.replyDuration, roundTrip: scenario.roundTrip, firstLivePeer: scenario.firstLivePeer}
-			link.stallFor(35*millisecond, scenario.stallDuration)
-			isDead := func(target int) bool {
-				return target >= scenario.firstDeadTarget && target < scenario.firstDeadTarget+scenario.deadCount
-			}
-			result, duration := runSweep(link, isDead, scenario.serviceDuration)
-			expected := sweepResult{replyCount: int64(testTargetCount - scenario.deadCount), silentCount: int64(scenario.deadCount)}
-			if result != expected || duration > scenario.maxDuration {
-				t.Errorf("%s: the result is %+v after %s, expected %+v within %s", name, result, duration, expected, scenario.maxDuration)
-			}
-		})
+		// The order of the goroutines that wake at one instant is random, and varies the duration on the very slow link by 1%.
+		runCount, totalDuration := max(scenario.runCount, 1), time.Duration(0)
+		for range runCount {
+			synctest.Test(t, func(t *testing.T) {
+				link := &modelLink{replyDuration: scenario.replyDuration, roundTrip: scenario.roundTrip, firstLivePeer: scenario.firstLivePeer}
+				link.stallFor(35*millisecond, scenario.stallDuration)
+				isDead := func(target int) bool {
+					return target >= scenario.firstDeadTarget && target < scenario.firstDeadTarget+scenario.deadCount
+				}
+				result, duration := runSweep(link, isDead, scenario.serviceDuration)
+				totalDuration += duration
+				if expected := (sweepResult{replyCount: int64(testTargetCount - scenario.deadCount), silentCount: int64(scenario.deadCount)}); result != expected {
+					t.Errorf("%s: the result is %+v, expected %+v", name, result, expected)
+				}
+			})
+		}
+		if duration := totalDuration / time.Duration(runCount); duration > scenario.maxDuration {
+			t.Errorf("%s: the mean duration is %s, expected at most %s", name, duration, scenario.maxDuration)
+		}
 	}
 }
 

@@ -109,7 +109,8 @@ func (e evidence) recoverDocuments(sealed map[protocol.ObjectID][]byte) map[prot
 			if key, isFound := memberKeys[block]; isFound {
 				column, result.memberKeys = applyKeystream(key, column), append(result.memberKeys, key)
 			}
-			for offset := 0; offset+runLength <= min(len(column), len(expected)); offset += runLength {
+			// The first run is mostly the format version and lengths, so it can equal that of another document by chance.
+			for offset := runLength; offset+runLength <= min(len(column), len(expected)); offset += runLength {
 				if bytes.Equal(column[offset:][:runLength], expected[offset:][:runLength]) {
 					result.sealedByteCount += runLength
 				}
