@@ -535,3 +535,10 @@ A reader who wrote none of them compared these with their diffs. None hides a lo
 | The two exports to a tmpfs | The same limits and workloads. They now need root, and are skipped without it outside CI. |
 | `TestBytesPerRecord`, the timeout of `NewCommand`, `TestPeerThatLostCopiesAcceptsNothingUntilCleared` | As strict; the last is stricter. |
 | `TestDeliveredStreamStallsOnlyAfterItsLastProgressReport`, removed | It went with the unreleased rule that it tested. Its successor requires both the cancellation and its absence. |
+
+## With early stripes
+
+| Test | Change |
+|---|---|
+| The mutation "fill continues after wrong parity" | One of the five seeds of `TestFillSpreadsNoWrongRow` had caught it, and none of 20 runs did after the change of timing. `TestOnlyARebuildContinuesAfterWrongParity` now catches it, without a random draw. Both tests are unchanged. |
+| The chunk oracle's exception for an ended version after a second recovery | Removed, so the oracle is stricter. |

@@ -65,4 +65,4 @@ A lower `GOGC` would also shrink the small heap of a gateway that serves small r
 ## Random seeds
 
 `TestChunkSeeds` found no removal of a chunk in use. It found that the object ID zero served as "none" in the search for orphans, which only the simulator has, and that a recovery without a ledger can adopt a discarded chunk of a published upload.
-That one stays: the ledger has the count of a manifest's chunks, and not their indexes. Its seeds also reach a merge after which any ended version is only withheld. The oracle does not model that, and so skips this one rule for this family from the second recovery on.
+That one stays: the ledger has the count of a manifest's chunks, and not their indexes. Its seeds also reach a merge after which any ended version is only withheld. The oracle does not model that. It skipped the rule for this family until no tested seed reached the case any more; a new seed may.

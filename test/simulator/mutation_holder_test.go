@@ -185,7 +185,7 @@ var holderMutations = []mutation{
 		original: "cmp.Compare(rightID.GetRotationKind(), leftID.GetRotationKind())", replacement: "cmp.Compare(leftID.GetRotationKind(), rightID.GetRotationKind())",
 	},
 	{
-		name: "fill continues after wrong parity", file: "core/holder/derivation_sources.go", tests: "FillSpreadsNoWrongRow",
+		name: "fill continues after wrong parity", file: "core/holder/derivation_sources.go", unitPackage: "core/holder", tests: "OnlyARebuildContinuesAfterWrongParity",
 		original: "IsParity() && rebuildsDocument {", replacement: "IsParity() || rebuildsDocument {",
 	},
 	{

@@ -84,10 +84,6 @@ func (o *oracle) mayBeKept(label protocol.Label, position protocol.Position) boo
 		return false
 	}
 	origin := o.origins[generation]
-	// After the merge of a replica that has missed a generation, an ended version is only withheld. origins lacks such merges, which the many ends of chunks expose.
-	if o.cluster.storesChunks && generation > 1 {
-		origin = nil
-	}
 	return protocol.Position(label.Version).GetGeneration() < generation && (origin == nil || label.Version < o.unprovenBelow || len(o.groups) > 1 || !hasSeenEnd(origin, label))
 }
 

@@ -2,12 +2,14 @@ package simulator
 
 import (
 	"flag"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 var measuresWindows = flag.Bool("protection-windows", false, "run TestProtectionWindows, which prints figures and takes minutes")
@@ -147,6 +149,21 @@ func TestElectionDoesNotDelayTheProtectionOfAnImport(t *testing.T) {
 		c.listHosts(isLeader)[0].restartPeer()
 		c.waitUntilAllAreProtected(c.epoch / 5)
 	})
+}
+
+func TestKnownIssueVersionIsLostWithItsHolderBeforeItHasParity(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runScript(t, windowShape, func(c *cluster) {
+		c.loadProtectedDocuments(smallObjectSize)
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.getHolder(c.objects[0]).destroyHost()
+		c.RunFor(c.epoch)
+		if read := c.readFirstObject(); read.result != resultOK {
+			violation = fmt.Errorf("an epoch after the loss of its holder, the read of an acknowledged version has the result %q", read.result)
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestProtectionWindows(t *testing.T) {
