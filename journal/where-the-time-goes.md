@@ -125,3 +125,8 @@ The audit was complete after 82 s, with nothing missing, duplicated or overdue. 
 | Two documents of the 7 departed peers were lost | They had no parity yet. An overwrite waited 119 s for it in the median. |
 | One of 52,771 read-backs was refused once, and then answered | Unknown. The benchmark now keeps the error of such a refusal. |
 | `ls --stranded` did not end in 40 s | It reads every record. `audit` lists the same documents, and can be sharded. |
+
+## Run 4: the full load on 1,000 machines
+
+**Question.** Does the finished product keep every promise with 12,000 peers and 40 million documents on the 1,000 machines of the requirements, through churn, a storm, a split and a power loss,
+and is every document of the departed peers read back? No run of that size has passed, and none had parity.
