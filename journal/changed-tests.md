@@ -507,7 +507,7 @@ No assertion, limit or seed changed. `TestDoctorOfAStoppedPeerAppliesItsStorageL
 
 ## Early stripes
 
-Three simulator tests asserted that documents wait for their stripes, which [a few small ones no longer do](early-stripes.md). Each keeps its time limits. Nobody else has checked them.
+Three simulator tests asserted that documents wait for their stripes, which [a few small ones no longer do](early-stripes.md). Each keeps its time limits.
 
 | Test | Change |
 |---|---|
@@ -542,3 +542,54 @@ A reader who wrote none of them compared these with their diffs. None hides a lo
 |---|---|
 | The mutation "fill continues after wrong parity" | One of the five seeds of `TestFillSpreadsNoWrongRow` had caught it, and none of 20 runs did after the change of timing. `TestOnlyARebuildContinuesAfterWrongParity` now catches it, without a random draw. Both tests are unchanged. |
 | The chunk oracle's exception for an ended version after a second recovery | Removed, so the oracle is stricter. |
+
+## Fourth check
+
+Another reader who wrote none of them compared these with their diffs. None hides a loss or a wrong answer.
+
+| Test | Verdict |
+|---|---|
+| `test/history` | As strict. Both models gave the same verdict on 400,000 random histories of up to 9 operations. Of these 201,813 were legal, and 43,370 only because of an unknown write. |
+| `TestSweepReportsExactlyTheSilentTargets` | As strict on the results, which it checks eight times. **More lenient** on the duration of one sweep, whose limit lay within its variation. Eight means were 557.2 to 558.4 s, against 560. |
+| `encoding/secrecy_test.go` | **Weaker by one secret byte.** Any later run of 8 bytes still fails it, and its controls must still recover whole documents. The former test was wrong. |
+| `TestSmallArchiveKeepsItsPromises` | **More lenient** only on the duration of its setup, which keeps a timeout. Each promise keeps its limit. |
+| The three tests of "Early stripes", and the four that call `ExpectAdoption` | As at the third check. No test now has a bulk load of up to 256 large documents wait for its encoding. |
+| The mutation "fill continues after wrong parity" | The unit test fails with it. That proves the rule's implementation; **no test shows any more that its absence spreads a wrong row.** |
+| The chunk oracle without its exception | Stricter. |
+| `TestKnownIssueVersionIsLostWithItsHolderBeforeItHasParity` | Its expected failure was any result but a success. It now must be a refusal, so "not found" fails the test. |
+
+## Known issues of `c229af4` that have no test of that name
+
+The sections above have these only as counts, or from before their removal.
+
+| Fixed | Successor |
+|---|---|
+| `TestKnownIssueComparisonOfManyRoutesFillsASlowUplink` | `TestComparisonOfManyRoutesFitsASlowUplink` |
+| `TestKnownIssueLateHolderStopsNoRestoredGroup` | `TestLostStoreThatALateHolderReportsIsRefusedUntilARecovery` |
+| `TestKnownIssueRebootedPeerKeepsUnlabelledBytesBesideAnUnavailableGroup` | `TestRebootedPeerIsSafeBesideAnUnavailableGroup` |
+| `TestKnownIssueReleaseBesideASilentWitnessLeavesABareMajority` | `TestReleaseBesideASilentWitnessLeavesASpareVoter` |
+| `TestKnownIssueRestoreDuringAHandoffWipesItsCopy` | `TestRestoreDuringAHandoffLosesNoDocument` |
+| `TestKnownIssueRestoredWitnessesAnswerASuspendedClient` | `TestClientFindsTheCurrentWitnessesAfterASuspensionOrAnOutage` |
+| `TestKnownIssueSweepMistakesAStalledLinkForAnOutage` | The case "stalled link" of `TestSweepReportsExactlyTheSilentTargets` |
+| `TestKnownIssueVoidRevocationKeepsAPeerOutOfService` | `TestPeerReturnsToServiceOnceItsRevocationIsVoid` |
+| `TestKnownIssueWrongKeyWithADocumentAnswersNotFound` | `TestWrongKeyWithADocumentAnswersNoNotFound` |
+
+These needed a build before `c229af4`, which is now refused.
+
+| Test | Successor |
+|---|---|
+| `TestKnownIssueSecondContentIsNotSavedFromAnEarlierRelease` | `TestSecondContentOfAVersionIsSaved` |
+| `TestKnownIssueEarlierLeaderMissesTheSuccessOfAKeyedDelete`, `TestKnownIssueEarlierLeaderReleasesNoUnlabelledBytesOfARevokedPeer`, `TestKnownIssueEarlierReleaseOrdersASettingByItsClock` | None |
+| `TestKnownIssuePeerThatLeftUnderThePreviousReleaseRejoins`, `TestKnownIssueRestoredLeaderOfAnEarlierReleaseWipesAForeignCopy`, `TestKnownIssueRunningHolderOfAnEarlierReleaseStopsNoRestoredGroup` | None |
+
+These 14 are **not fixed.** They describe S3 tools, and became advice in [s3.md](../docs/s3.md).
+
+| Test | Successor, for the gateway's part |
+|---|---|
+| `TestKnownIssueSecondRcloneEndsTheGuardAfterAFailedHead` | `TestListingWithAnotherUserAgentLeavesTheGuardAfterAFailedHead` |
+| `TestKnownIssueRcloneDeletesDuringARefusedListing` | `TestRcloneDeletesNothingByDefaultAfterARefusedListing` |
+| `TestKnownIssueGatewayForgetsAFailedListing` | `TestFailedListingRefusesAnOverwriteUntilTheNextListing` |
+| `TestKnownIssueRcloneDiscardsANewerFileAfterAFailedHead`, `TestKnownIssueRcloneSkipsALostDocumentWithoutComparingIt`, `TestKnownIssueRcloneUpdatesNoLostDocumentWithoutAModificationTime` | None |
+| `TestKnownIssueUnreachableDocumentHasItsTrueSize`, `TestKnownIssueBoto3KeepsTheTailOfABrokenDownload`, `TestKnownIssueCopyOverwritesADirectoryAfterAFailedLookup` | None |
+| `TestKnownIssueLookupAdmitsS3fsToAnotherVersion`, `TestKnownIssueLaterS3fsTakesADirectoryForAbsent`, `TestKnownIssueS3fsAppendsOverItsLastLine` | None |
+| `TestKnownIssueS3fsStoresAnEditOfAZeroedCacheFile`, `TestKnownIssueS3fsRenamesADirectoryWithoutAFile` | None |

@@ -160,6 +160,7 @@ func TestKnownIssueVersionIsLostWithItsHolderBeforeItHasParity(t *testing.T) {
 		c.getHolder(c.objects[0]).destroyHost()
 		c.RunFor(c.epoch)
 		if read := c.readFirstObject(); read.result != resultOK {
+			c.assertResult(read, resultRefused)
 			violation = fmt.Errorf("an epoch after the loss of its holder, the read of an acknowledged version has the result %q", read.result)
 		}
 	})
