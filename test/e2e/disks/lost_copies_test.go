@@ -19,6 +19,14 @@ func TestPeerThatLostCopiesAcceptsNothingUntilCleared(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 6, GroupCount: 1, PausesRotation: true})
 	peer := cluster.JoinPeer()
 	_, held := harness.FillPeer(t, cluster, peer, 2, 1000)
+	countInformedPeers := func() (count int) {
+		for _, other := range cluster.GetPeers() {
+			if other != peer && harness.ReadSavedTable(t, other).Peers.GetFault(peer.ID) == protocol.RefusalDamagedDisk {
+				count++
+			}
+		}
+		return count
+	}
 	waitForFault := func() {
 		cluster.WaitUntil("status names the peer", func(context.Context) error {
 			if output := cluster.RunCommand("status").Stdout; !strings.Contains(output, peer.ID.String()) || !strings.Contains(output, "damaged_disk") {
@@ -28,13 +36,7 @@ func TestPeerThatLostCopiesAcceptsNothingUntilCleared(t *testing.T) {
 		})
 		// The status comes from the peer itself. Its fault outlasts its data directory only once the record has left it.
 		cluster.WaitUntil("half of the other peers have the record with the fault", func(context.Context) error {
-			informedCount := 0
-			for _, other := range cluster.GetPeers() {
-				if other != peer && harness.ReadSavedTable(t, other).Peers.GetFault(peer.ID) == protocol.RefusalDamagedDisk {
-					informedCount++
-				}
-			}
-			if informedCount < len(cluster.GetPeers())/2 {
+			if informedCount := countInformedPeers(); informedCount < len(cluster.GetPeers())/2 {
 				return fmt.Errorf("%d have it", informedCount)
 			}
 			return nil
@@ -63,6 +65,13 @@ func TestPeerThatLostCopiesAcceptsNothingUntilCleared(t *testing.T) {
 	backupPath := cluster.CopyDataDirectory(peer)
 	cluster.StartPeer(peer)
 	_, held = harness.FillPeer(t, cluster, peer, 1, 1000)
+	// A saved record of the first fault would otherwise pass for one of the second.
+	cluster.WaitUntil("no other peer has a saved record with the fault", func(context.Context) error {
+		if informedCount := countInformedPeers(); informedCount > 0 {
+			return fmt.Errorf("%d have one", informedCount)
+		}
+		return nil
+	})
 
 	// The backup has the cleared record of the first loss, which does not cover the second.
 	cluster.RestoreDataDirectory(peer, backupPath)
