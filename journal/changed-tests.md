@@ -593,3 +593,5 @@ These 14 are **not fixed.** They describe S3 tools, and became advice in [s3.md]
 | `TestKnownIssueUnreachableDocumentHasItsTrueSize`, `TestKnownIssueBoto3KeepsTheTailOfABrokenDownload`, `TestKnownIssueCopyOverwritesADirectoryAfterAFailedLookup` | None |
 | `TestKnownIssueLookupAdmitsS3fsToAnotherVersion`, `TestKnownIssueLaterS3fsTakesADirectoryForAbsent`, `TestKnownIssueS3fsAppendsOverItsLastLine` | None |
 | `TestKnownIssueS3fsStoresAnEditOfAZeroedCacheFile`, `TestKnownIssueS3fsRenamesADirectoryWithoutAFile` | None |
+
+`TestPeerThatLostCopiesAcceptsNothingUntilCleared` now waits until no other peer has saved the first fault, before it causes the second. Its assertions are the same.

@@ -63,7 +63,7 @@ No protected document was lost, and no answer was wrong.
 | Finding | State |
 |---|---|
 | Nine versions were lost with their holders before they had parity, one of them a chunk of a large document. Their reads were refused. Seven were at most 5 s old; two were 25 s old, in a run before [early stripes](early-stripes.md) and after a split. | [A known issue](../docs/known-issues.md) |
-| `get NAME - --json` prints its error on stdout, where the document would be. The exit code is right. | Reported at 66c51b62, and not checked again |
+| `get NAME - --json` prints its error on stdout, where the document would be. The exit code is right. | Kept, because `c229af4` documents it. The help now says so. |
 | `attest` exits with 1 and `not_found` if a document is deleted while it runs, although a repetition can succeed. It writes no file. | Open |
 | With seed 4, ten small documents of a revoked holder were still not rebuilt after 100 s. They stayed readable. | No time is promised. The repair budget is the probable cause. |
 | With seed 2, `tolerated_loss_count` was 1 a minute after the faults, with 32 peers left and 4 degraded stripes. | `status` reported it, and two further destructions lost nothing. |

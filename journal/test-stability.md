@@ -123,3 +123,8 @@ The harness logged each command and wait in three runs of the suite on a shared 
 | `TestMonthlyLimitHoldsAtTheNetworkInterface` | 69 s | About 8 MB at the upload ceiling of 1 Mbit/s. |
 | `TestPeerHandsOffBeforeItsHoursEndAndReturnsWithTheNext` | 64 s | The test's active hours. |
 | `TestReceiverCutOffAfterCommitKeepsItsCopy` | 61 s | The time after which a document is overdue. |
+
+## A saved record of an earlier fault
+
+`TestPeerThatLostCopiesAcceptsNothingUntilCleared` waits until half of the peers have saved a disk fault, because only they can restore it. Its second fault followed the first within a second,
+so the saved tables probably still had the first. The wait then ended at once, and the peer was killed before it had announced anything. The test now waits for the cleared record in between.

@@ -126,7 +126,34 @@ The audit was complete after 82 s, with nothing missing, duplicated or overdue. 
 | One of 52,771 read-backs was refused once, and then answered | Unknown. The benchmark now keeps the error of such a refusal. |
 | `ls --stranded` did not end in 40 s | It reads every record. `audit` lists the same documents, and can be sharded. |
 
-## Run 4: the full load on 1,000 machines
+## Run 4: the full load on 1,000 cores
 
 **Question.** Does the finished product keep every promise with 12,000 peers and 40 million documents on the 1,000 machines of the requirements, through churn, a storm, a split and a power loss,
 and is every document of the departed peers read back? No run of that size has passed, and none had parity.
+
+Only 500 machines could be had, so each got 2 vCPUs and 24 peers. The run is at `6929fc18`, with [early stripes](early-stripes.md), and 475 machines had a load generator. The load lasted 930 s,
+with the alert at 90 s, the split from 175 to 245 s, and a power loss on the other 25 machines at its end. 64 peers were killed and returned, and 64 left for good.
+[performance.md](../docs/performance.md#full-scale) has the reads. The limits use the 42 MB/s of run 2. A bare TCP connect took 3.9 ms in the median and 53 ms at p99 in the storm; none of 7,809 outside the split failed.
+
+| Phase | Limit, s | Half, 90%, last, s | Peers | Load generator | Taken by the host | Idle | MB/s sent | Disk busy |
+|---|---|---|---|---|---|---|---|---|
+| Load | 8 | 67, 90, 161 | 17% | 18% | 15% | 30% | 7 | 10% |
+| Protection, from the first load's end | 24 | 195, 205, 220 | 23% | 4% | 16% | 35% | 8 | 10% |
+| Steady rotation | | | 7% | 2% | 14% | 62% | 1 | 3% |
+| Storm: documents gone | 1.4 | 6.4, 10.6, 18.7 | 32% | 2% | 16% | 20% | 15 | 16% |
+| Storm: disk empty | 2.7 | 11.1, 14.6, 28.9 | 25% | 2% | 16% | 26% | 13 | 14% |
+| Audit | Not counted | 71, 75, 102 | 13% | 3% | 14% | 53% | 2 | 4% |
+| Read-back | Not counted | 68, 74, 109 | 16% | 8% | 16% | 38% | 2 | 2% |
+
+The storm's figures are of 1,999 peers; churn had removed the other one. None that reported an empty disk had a copy.
+The protection includes the minute for which a leader waits after an import. The storm is now 5 times its limit, with a fifth of the processors idle, and the virtual network takes about as much of them as the peers.
+
+**Every promise held.** No answer was wrong, no running peer held a document for over 647 s, and the audit of all 40 million records found none missing, duplicated or overdue. It still does not count by the benchmark's rule:
+
+| Finding | Cause |
+|---|---|
+| One of the 252,780 documents of the departed peers was lost | It was an overwrite that had no stripe yet. About 80 were unprotected at any time, which predicts 0.5 for 64 departures. Run 2 had 3,400, and lost 19. |
+| 438 further read-backs of 355,647 were refused within their 6 s, and answered when repeated | 950 decoding reads ran at once, at 3,500 a second. Of the 302 errors that were kept, 120 name one group, whose leader's machine had no idle time and lost a third to the host. Most others lacked shards when their time ended. |
+| `ls` of a name's first characters took 212 and 232 s | All 40 million names are in one directory, and such a prefix reads all of its directory. Those two commands ran beside the last 9 minutes of the load. |
+
+What stands in the way of the remaining targets was not traced at this size: the two-copy window of 2.6 s in the storm, and the 184 MB of the largest peer after the heal.
