@@ -111,6 +111,6 @@ The machines then lost power three times, twice all at once, which discarded uns
 ### Towards 100,000 peers
 
 This is arithmetic, not a measurement. With 3,333 objects a peer and 8,500 groups, the work of a holder and of a group stays as above. The directory does
-not, because every peer keeps and receives all of it: it takes [5.8 MB](../docs/performance.md#absent-and-faulty-peers), and one change every 3 s becomes
+not, because every peer keeps and receives all of it: it takes [5.8 MB](figures-before-parity.md#absent-and-faulty-peers), and one change every 3 s becomes
 three a second. The first limit is the commands that ask every
 peer from one machine: `status --all-peers` would take about 70 s and an unsharded audit 12 minutes. With 8,500 groups, some group loses its majority 8 times as often.

@@ -53,3 +53,10 @@ The other 1,003 were of absent holders. 731 documents had no protection at the e
 | 2,000 | 2.67 | 2.22 | 2.08 |
 
 So restriping works, and the earlier figures fit the time before it. What remains is the largest document, whose stripe has eight rows of its length however it is packed.
+
+## Further runs with parity
+
+- With 4,000 documents and 30 writes a second, `daily-cycle` answered **99.2%**: sleepers take unprotected versions along. Its 10-minute day also [costs a group its majority](early-stripes.md#the-daily-cycle) in two of five runs, by a model; one such run had 93.3%.
+- Small archives do worse. Among 24 homes at full load a night left 99.6% of the reads answered, and 85% of the writes within 6 s. One on `mixed` links left 91.8% of the reads. Groups of 500 to 2,000 lognormal documents stored 2.5 to 5.2 times their bytes after a slow load. In the simulator, restriping brings that to 2.2 to 2.6 within 12 epochs.
+- Neither a night at a home's full load nor a split on `mixed` links made a document late on a peer that reached its group. The split's spare copies were gone after 36 s.
+- An import of a home's full load took **16 epochs** of 30 s to protect its largest stripe. At 83% of the goodput, **nothing was protected** after two epochs.

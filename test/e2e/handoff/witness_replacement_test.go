@@ -17,7 +17,7 @@ import (
 	"custody/test/testcluster"
 )
 
-// With REPLACED_RECORD_COUNT=39000, the logged durations are the figures in docs/performance.md.
+// With REPLACED_RECORD_COUNT=39000, the logged durations are the figures in journal/figures-before-parity.md.
 func TestWitnessIsReplacedOnSlowUplinks(t *testing.T) {
 	t.Parallel()
 	recordCount, err := strconv.Atoi(cmp.Or(os.Getenv("REPLACED_RECORD_COUNT"), "4000"))
