@@ -81,5 +81,7 @@ The S3 gateway is at 0.73 of `c229af4`'s PUTs and 0.76 of its uniform GETs. That
 
 ## What stands in the way
 
-- **The collapse above the peak is unexplained.** The peers use only 10 to 16 of 32 cores and reads keep a p99 below 45 ms, while a write takes over 3 s, which suggests the disk. [The disk's roofline](sparse-transfers.md#the-dense-peak) is 230,000 a second with parity, which is about twice what they reach. We have not timed the steps there, nor tried a longer warm-up after the change of the epoch.
+- **The collapse above the peak is unexplained.** The peers use only 10 to 16 of 32 cores and reads keep a p99 below 45 ms, while a write takes over 3 s, which suggests the disk. [The disk's roofline](sparse-transfers.md#the-dense-peak) is 230,000 a second with parity, which is about twice what they reach. We have not timed the steps there.
+  With a warm-up of 35 s and a complete audit, one run kept up with 110,000 a second, at a two-copy p99 of 1.1 s. One with 150,000 due varied between 60,000 and 140,000, and measured 136,000.
+  In a sample of that run the disk read and wrote only 500 MB/s each, with 43 requests in flight and 1.2 GB of dirty pages, so the roofline of the bare writers does not hold at all times.
 - **81 µs is below today's rotation and reads without any overwrite**, which need 119 µs. It needs cheaper reads, and fewer transfers for a lone stripe.
