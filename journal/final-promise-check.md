@@ -56,6 +56,13 @@ All nine runs passed. They ran on 4 cores of a shared machine, mostly two at a t
 Together they have 295,916 calls, 615 faults, 1,825 reads and 89 stores of large documents, 1,197 complete listings, 82 attestations, 23 finished key rotations, 80 evacuations and 6 recoveries.
 At least 279 documents were rebuilt before their holder returned. Seed 1, a trial of 100 s, failed because the checker took an error report for a document's bytes: see the findings.
 
+The same checker then ran on the final core, with seeds that had not been used. It found no violation, and again all 22 planted faults in the first record.
+
+| Seed | Commit | Calls | Faults | Decoding reads of Go clients | Unprotected versions lost | Longest hold, of 75 s |
+|---|---|---|---|---|---|---|
+| 41 | 6929fc18 | 67,033 | 75 | 650 | 0 | 16 s |
+| 42 | 06d05ba9 | 69,940 | 69 | 648 | 1, which was 4 s old | 14 s |
+
 ## Findings
 
 No protected document was lost, and no answer was wrong.
