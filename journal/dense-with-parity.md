@@ -79,6 +79,31 @@ etcd had 300,000 keys, and needed 174 to 183 µs of CPU for each record.
 
 The S3 gateway is at 0.73 of `c229af4`'s PUTs and 0.76 of its uniform GETs. That archive now has seven witnesses instead of five, parity and evidence; we did not separate them. `c229af4` itself reached only 0.83 of MinIO's PUTs on this host.
 
+## The peak after a longer warm-up
+
+We suspected that 92,000 a second was only the backlog of the shortened epoch. **After 45 s the rate is not measurably better**: 62,000 to 115,000, against 67,000 to 108,000 before.
+
+`EPOCH=40s benchmarks/dense/measure.sh 1000000 4s --warmup 45s --duration 10s` ran at `06d05ba9`, whose product code is that of `6929fc18`.
+It alternated with `c229af4`'s `custody bench --peers 100 --objects 1000000 --epoch 4s --duration 10s --verify 0.01`, which had a timeout of 70 s.
+
+| 250,000 due | Run 1 | Run 2 | Run 3 | `c229af4`, run 3 |
+|---|---|---|---|---|
+| Thousand handoffs/s | 108 | 115 | 62 | 221 |
+| The same in each 5 s, with the warm-up | 36 to 149 | 40 to 138 | 35 to 160 | 191 to 236 |
+| CPU µs per handoff | 171 | 137 | 181 | 68 |
+| Longest hold duration, s | 46 | 44 | 42 | 9.3 |
+| Two-copy p99, s | 27 | 20 | 25 | 2.4 |
+| Failed transfers | 68 | 47 | 307 | 0 |
+| Read p99, ms; all were answered | 51 | 38 | 22 | 17 |
+| Writes answered | 68% | 63% | 40% | 100% |
+| Duplicates in the audit | **845** | 0 | 0 | 0 |
+| Seconds that the vCPUs waited for the host | 52 | 21 | 5 | 1 |
+
+The timeout ended the first run of `c229af4` during its load. It ended the second during its measurement, after samples of 177,000, 116,000 and 118,000.
+
+No audit found a missing or overdue object, and no answer was wrong. The rate never settled, and the slowest run had the least contention for the host's processors.
+**Run 1 does not count.** The audit reports a spare copy that stays for 15 s, and this script audits while the rotation continues. Two-copy windows of 27 s would explain its 845 duplicates, but we did not check that they were wiped later.
+
 ## What stands in the way
 
 - **The collapse above the peak is unexplained.** The peers use only 10 to 16 of 32 cores and reads keep a p99 below 45 ms, while a write takes over 3 s, which suggests the disk. [The disk's roofline](sparse-transfers.md#the-dense-peak) is 230,000 a second with parity, which is about twice what they reach. We have not timed the steps there.
