@@ -110,3 +110,9 @@ No audit found a missing or overdue object, and no answer was wrong. The rate ne
   With a warm-up of 35 s and a complete audit, one run kept up with 110,000 a second, at a two-copy p99 of 1.1 s. One with 150,000 due varied between 60,000 and 140,000, and measured 136,000.
   In a sample of that run the disk read and wrote only 500 MB/s each, with 43 requests in flight and 1.2 GB of dirty pages, so the roofline of the bare writers does not hold at all times.
 - **81 µs is below today's rotation and reads without any overwrite**, which need 119 µs. It needs cheaper reads, and fewer transfers for a lone stripe.
+
+## The duplicates did not recur
+
+One further run on another 32-core machine, with 250,000 due and a warm-up of 35 s, completed 97,000 handoffs a second with a two-copy p99 of 19 s, and answered 62% of the writes. The example of a refusal was a receiver that made no progress for 4 s.
+Its audit found no duplicate, neither during the overload nor after rotation was paused. So the 845 are probably late wipes, but we never saw them go.
+Admitting handoffs by the latency of the disk has not been tried.
