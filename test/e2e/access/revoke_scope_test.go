@@ -92,12 +92,14 @@ func revokeBeyondSplit(t *testing.T, cluster *testcluster.Cluster) (secondAdmini
 	synchronizeOrders(t, cluster)
 	others := harness.ListNonWitnesses(cluster)
 	farSide, nearSide := others[:3], append(cluster.GetWitnesses(0), others[3:]...)
+	reconnectAdmin := cluster.DisconnectAdmin()
 	harness.KillEachPeer(nearSide)
 	command := cluster.NewCommand("revoke", stolen.ID.String(), "--profile", secondAdministrator.Path)
 	command.Env = append(command.Environ(), "XDG_CACHE_HOME="+t.TempDir())
 	command.WaitForOutput().ExpectExitCode(0)
 	harness.KillEachPeer(farSide)
 	harness.StartEachPeer(cluster, nearSide)
+	reconnectAdmin()
 	return secondAdministrator, stolen, farSide
 }
 

@@ -38,6 +38,7 @@ func TestInterruptedSettingNeverReplacesALaterConfirmedOne(t *testing.T) {
 			}
 		}
 	}
+	reconnectAdmin := cluster.DisconnectAdmin()
 	harness.KillEachPeer(cluster.GetPeers())
 	restoreInitialOrders := saveOrders()
 	harness.StartEachPeer(cluster, majority)
@@ -66,6 +67,7 @@ func TestInterruptedSettingNeverReplacesALaterConfirmedOne(t *testing.T) {
 
 	restoreConfirmedOrders()
 	harness.StartEachPeer(cluster, majority)
+	reconnectAdmin()
 	if actual := getMergedEpoch(cluster); actual != 2*time.Hour {
 		t.Errorf("the epoch is %s after the heal, expected the confirmed 2h", actual)
 	}

@@ -104,6 +104,7 @@ func TestSettingOfAMinorityNeverReplacesAConfirmedOne(t *testing.T) {
 			t.Errorf("the settings are %+v, expected the epoch %s and a pause", settings, epoch)
 		}
 	}
+	reconnectAdmin := cluster.DisconnectAdmin()
 	harness.KillEachPeer(minority)
 	runWithoutCache("settings", "set", "epoch=2h").ExpectExitCode(0)
 	harness.KillEachPeer(majority)
@@ -112,6 +113,7 @@ func TestSettingOfAMinorityNeverReplacesAConfirmedOne(t *testing.T) {
 	expectSettings(3 * time.Hour)
 
 	harness.StartEachPeer(cluster, majority)
+	reconnectAdmin()
 	for _, peer := range slices.Repeat(cluster.GetPeers(), 2) {
 		cluster.WaitUntil("the peer exchanges its orders", func(ctx context.Context) error { return cluster.Admin.GetSession().Synchronize(ctx, peer.ID) })
 	}
@@ -129,6 +131,7 @@ func TestJoinersLetOnlyOneSideOfASplitConfirmASetting(t *testing.T) {
 		command.Env = append(command.Environ(), "XDG_CACHE_HOME="+t.TempDir())
 		return command.WaitForOutput()
 	}
+	reconnectAdmin := cluster.DisconnectAdmin()
 	harness.KillEachPeer(minority)
 	setEpoch("2h").ExpectExitCode(0)
 	harness.KillEachPeer(majority)
@@ -141,6 +144,7 @@ func TestJoinersLetOnlyOneSideOfASplitConfirmASetting(t *testing.T) {
 	})
 	harness.ExpectOutputText(t, setEpoch("3h").ExpectExitCode(4).Stderr, "1 of 3 witnesses")
 	harness.StartEachPeer(cluster, majority)
+	reconnectAdmin()
 	if epoch := getMergedEpoch(cluster); epoch != 2*time.Hour {
 		t.Errorf("the epoch is %s, expected the confirmed 2h", epoch)
 	}
