@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"testing"
 
 	"custody/internal/protocol"
@@ -135,4 +136,50 @@ func TestAManifestOfChunksFromBeforeARotationIsRefused(t *testing.T) {
 	f.expectCodes(prepared, protocol.CodeOK)
 	f.changeCollection(func(state *protocol.Collection) { state.MinGeneration = 2 })
 	f.expectCodes(f.commitStore(prepared.Transfer, manifest), protocol.CodeKeyOutdated)
+}
+
+func TestAHoldAdmitsNoNewNameWhileARecoveryAwaitsAPeer(t *testing.T) {
+	f := newUploadFixture(t)
+	f.beginGeneration()
+	f.applyCommand(writer, &protocol.RecordProgress{OpensGroup: true, ConfirmsAbsence: true})
+	store, upload := f.newCollectionStore("a", 1), &protocol.OpenUpload{Object: getCollectionObjectID("a")}
+	expectAdmission := func(isAdmitted bool) {
+		t.Helper()
+		for _, command := range []protocol.Command{store, upload} {
+			if refusal := f.CheckCommand(command); (refusal == nil) != isAdmitted || refusal != nil && refusal.Code != protocol.CodeUnrecovered {
+				t.Errorf("the refusal of %T is %v, expected admission: %t", command, refusal, isAdmitted)
+			}
+		}
+	}
+	expectAdmission(true)
+	f.changeCollection(func(state *protocol.Collection) { state.IsHeld = true })
+	expectAdmission(false)
+	expectEqual(t, "refusal outside the collection", f.CheckCommand(f.newStore(peerA, "other")), nil)
+	f.applyCommand(writer, &protocol.FinishRecovery{})
+	expectAdmission(true)
+}
+
+func TestAHoldKeepsOrphanedChunks(t *testing.T) {
+	f := newUploadFixture(t)
+	f.beginGeneration()
+	f.adoptLabel(peerA, protocol.Label{Object: protocol.NewChunkID(getCollectionObjectID("a"), 1, 1, 0), Transfer: 10, Version: 10})
+	f.openGroup()
+	f.applyCommand(writer, &protocol.FinishRecovery{})
+	expectEqual(t, "refusal without a hold", f.CheckCommand(&protocol.DiscardOrphanedChunks{}), nil)
+	f.changeCollection(func(state *protocol.Collection) { state.IsHeld = true })
+	if refusal := f.CheckCommand(&protocol.DiscardOrphanedChunks{}); refusal == nil || refusal.Code != protocol.CodeDenied {
+		t.Errorf("the refusal under a hold is %v, expected a denial", refusal)
+	}
+}
+
+func TestAttributesUnderAnOutdatedKeyStayOutOfTheLog(t *testing.T) {
+	f := newFixture(t)
+	f.changeCollection(func(state *protocol.Collection) { state.MinGeneration = 2 })
+	for generation, expected := range map[byte]protocol.Code{1: protocol.CodeKeyOutdated, 2: protocol.CodeOK} {
+		command := f.newCollectionStore("a", generation)
+		command.Items[0].Attributes = append(command.Items[0].Attributes, "ciphertext"...)
+		command.Items = f.GetCollections().RedactOutdatedItems(command.Items)
+		expectEqual(t, "presence of the ciphertext", bytes.Contains(protocol.Encode(command), []byte("ciphertext")), expected == protocol.CodeOK)
+		f.expectCodes(f.applyCommand(writer, command), expected)
+	}
 }

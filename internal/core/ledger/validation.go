@@ -157,16 +157,43 @@ func (l *Ledger) CheckCommand(command protocol.Command) *protocol.Error {
 	case *protocol.Delete:
 		return l.checkToken(command.Token)
 	case *protocol.PrepareStore:
+		for index := range command.Items {
+			if id := command.Items[index].Object; l.mayAdoptHeldObject(id) && l.records.FindObject(id) == nil {
+				return l.newHeldAdoptionError()
+			}
+		}
 		return l.uploads.CheckItemFormats(command.Items)
+	case *protocol.OpenUpload:
+		if l.mayAdoptHeldObject(command.Object) {
+			return l.newHeldAdoptionError()
+		}
+		return nil
+	case *protocol.DiscardOrphanedChunks:
+		return l.collections.CheckDiscard(l.uploads.ListOrphanedChunks())
 	case *protocol.MergeSurvivor:
 		return cmp.Or(l.getRecoveryOrEmpty().CheckCommand(command), l.checkMergeFormat(command))
 	case *protocol.DiscardVersions:
-		return cmp.Or(l.collections.CheckDiscard(command), l.getRecoveryOrEmpty().CheckCommand(command))
+		ids := make([]protocol.ObjectID, len(command.Versions))
+		for index, ref := range command.Versions {
+			ids[index] = ref.Object
+		}
+		return cmp.Or(l.collections.CheckDiscard(ids), l.getRecoveryOrEmpty().CheckCommand(command))
 	case *protocol.Adopt, *protocol.RecordProgress, *protocol.FinishRecovery:
 		return l.getRecoveryOrEmpty().CheckCommand(command)
 	default:
 		return nil
 	}
+}
+
+// mayAdoptHeldObject reports whether the create of an object could displace a held document that an awaited peer has.
+// The consent to confirm absences does not end a hold.
+func (l *Ledger) mayAdoptHeldObject(id protocol.ObjectID) bool {
+	return l.recovery.IsRunning() && l.collections.IsUnderHold(id)
+}
+
+func (l *Ledger) newHeldAdoptionError() *protocol.Error {
+	return protocol.NewError(protocol.CodeUnrecovered, "the collection is under a hold, and a peer that the recovery of group %d awaits may have a document of this name: "+
+		"the administrator must bring back or revoke the awaited peers, and finish 'custody recover-group %[1]d'", l.route.Group)
 }
 
 // checkToken refuses a token that is ahead of this ledger, because GetProvenCommit takes the token of a delete as proof of a commit.

@@ -3,6 +3,7 @@ package collections
 
 import (
 	"bytes"
+	"slices"
 
 	"custody/internal/core/ledger/records"
 	"custody/internal/protocol"
@@ -44,14 +45,27 @@ func (t *Table) IsUnderHold(id protocol.ObjectID) bool {
 	return t.states.FindByID(id.GetCollection()).IsHeld
 }
 
-// CheckDiscard refuses to discard a kept version, which may be the latest of its document, under a hold.
-func (t *Table) CheckDiscard(command *protocol.DiscardVersions) *protocol.Error {
-	for _, ref := range command.Versions {
-		if t.IsUnderHold(ref.Object) {
-			return protocol.NewError(protocol.CodeDenied, "object %s is in a collection that is under a hold, so its kept versions stay", ref.Object)
-		}
+// CheckDiscard refuses to wipe a kept version or an orphaned chunk under a hold. Either may belong to the latest version of a document.
+func (t *Table) CheckDiscard(ids []protocol.ObjectID) *protocol.Error {
+	if index := slices.IndexFunc(ids, t.IsUnderHold); index >= 0 {
+		return protocol.NewError(protocol.CodeDenied, "object %s is in a collection that is under a hold, so nothing is discarded until hold=off", ids[index])
 	}
 	return nil
+}
+
+// RedactOutdatedItems returns items without the attributes that an outdated key has sealed, which a revoked credential could open in the log.
+// CheckItem refuses those items at any later position, because MinGeneration only rises. It does not modify items.
+func (t *Table) RedactOutdatedItems(items []protocol.StoreItem) []protocol.StoreItem {
+	if len(t.states) == 0 {
+		return items
+	}
+	items = slices.Clone(items)
+	for index := range items {
+		if item := &items[index]; protocol.GetKeyGeneration(item.Attributes) < t.states.FindByID(item.Object.GetCollection()).MinGeneration {
+			item.Attributes = protocol.GetClearAttributes(item.Attributes)
+		}
+	}
+	return items
 }
 
 // CheckItem applies the rules other than the hold. current is the record of the item's object, or nil.

@@ -190,8 +190,8 @@ func (t *Table) removeReleasedChunks() {
 	}
 }
 
-// listOrphanedChunks reads every record of a rebuilt group that has chunks.
-func (t *Table) listOrphanedChunks() (orphaned []protocol.ObjectID) {
+// ListOrphanedChunks reads every record of a rebuilt group that has chunks.
+func (t *Table) ListOrphanedChunks() (orphaned []protocol.ObjectID) {
 	if t.ledger.GetRecovery() == nil || t.ledger.Records.GetChunkCount() == 0 {
 		return nil
 	}
@@ -221,7 +221,7 @@ func (t *Table) DiscardOrphanedChunks() protocol.Message {
 		return protocol.NewError(protocol.CodeUnrecovered, "group %d has %d documents or kept copies without a name, which may need those chunks: "+
 			"first restore the names with 'custody recover-group', and save and discard the kept copies", t.ledger.GetGroupConfig().Group, namelessCount)
 	}
-	for _, id := range t.listOrphanedChunks() {
+	for _, id := range t.ListOrphanedChunks() {
 		t.releaseChunk(id)
 	}
 	return &protocol.Done{}

@@ -64,7 +64,7 @@ func (t *Table) GetStatus() (status protocol.ChunkStatus) {
 		}
 	}
 	if !recovery.MayLackRecords() {
-		status.OrphanedCount = int64(len(t.listOrphanedChunks()))
+		status.OrphanedCount = int64(len(t.ListOrphanedChunks()))
 	}
 	return status
 }
