@@ -19,6 +19,8 @@ const (
 	FormatBase FormatVersion = iota
 	// FormatVersioned is the first version that a ledger records.
 	FormatVersioned
+	// FormatTolerance judges each entry that ends a shard by the holders whose loss its stripe survives.
+	FormatTolerance
 
 	formatCount
 

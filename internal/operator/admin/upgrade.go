@@ -95,8 +95,9 @@ func (u *Upgrade) CheckFeasibility() error {
 
 // PublishUpgrade raises the archive's target version, which cannot be undone, and asks each outdated peer that answers to upgrade.
 func (a *Admin) PublishUpgrade(ctx context.Context, upgrade *Upgrade) error {
-	if readTable(a, getTargetFormat) < upgrade.FormatVersion {
-		allowsGrowth := a.GetArchive().WitnessCount == DefaultWitnessCount && !upgrade.KeepsWitnessCount
+	if target := readTable(a, getTargetFormat); target < upgrade.FormatVersion {
+		// From FormatVersioned on, an earlier order has recorded whether the groups may grow.
+		allowsGrowth := target == protocol.FormatBase && a.GetArchive().WitnessCount == DefaultWitnessCount && !upgrade.KeepsWitnessCount
 		if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderFormat, Format: upgrade.FormatVersion, AllowsGroupGrowth: allowsGrowth}); err != nil {
 			return err
 		}
