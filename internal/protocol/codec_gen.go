@@ -16126,10 +16126,11 @@ func (z ProbeResult) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z ProbeTransfer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.Transfer))
+	o = msgp.AppendDuration(o, z.DiskTimeout)
 	return
 }
 
@@ -16166,6 +16167,14 @@ func (z *ProbeTransfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DiskTimeout, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskTimeout")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16180,7 +16189,7 @@ func (z *ProbeTransfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ProbeTransfer) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.DurationSize
 	return
 }
 

@@ -147,4 +147,7 @@ type ReadBatchRequest struct {
 type ProbeTransfer struct {
 	Group    GroupID
 	Transfer TransferID
+	// DiskTimeout, unless zero, makes the reply CodeOverloaded if a derivation has waited longer for one disk operation.
+	// The encoder adds as much again for each MaxBatchSize of its outputs.
+	DiskTimeout time.Duration
 }

@@ -151,7 +151,7 @@ func (w *derivationWriter) finishStripe(job *protocol.DerivationJob, sources []h
 // SyncBytes implements holder.DerivationWriter.
 func (w *derivationWriter) SyncBytes(done func([]protocol.Label, error)) {
 	w.reportBytes = done
-	w.target.Post(defaultWriteTime, func() { w.storeBytes(nil) })
+	w.receiver.disk.awaitDevice(func() { w.storeBytes(nil) })
 }
 
 // Close implements holder.DerivationWriter.

@@ -50,16 +50,33 @@ type derivation struct {
 	lastErr        error // The latest failure of a source or a stripe.
 	report         protocol.ReportSources
 	done           func([]protocol.Label, error)
+
+	isAwaitingDisk bool // A call of writer is running, since diskStartedAt.
+	diskStartedAt  reactor.Instant
+}
+
+func newDerivation(peer *localPeer, streamer Streamer, start *protocol.StartDerivation, jobs []protocol.DerivationJob) *derivation {
+	d := &derivation{localPeer: peer, streamer: streamer, group: start.Group, transfer: start.Transfer, allJobs: jobs}
+	d.retryTimer = peer.reactor.NewTimer(d.startRound)
+	return d
+}
+
+func (d *derivation) beginDiskWait() { d.isAwaitingDisk, d.diskStartedAt = true, d.reactor.GetNow() }
+
+func (d *derivation) hasDiskWaitExceeded(timeout time.Duration) bool {
+	return d.isAwaitingDisk && d.reactor.GetNow()-d.diskStartedAt > timeout
 }
 
 // ReceiveBytes implements IncomingStream. verified has the outputs of the stripes that succeeded.
 func (d *derivation) ReceiveBytes(done func(verified []protocol.Label, err error)) {
-	d.done, d.retryTimer = done, d.reactor.NewTimer(d.startRound)
+	d.done = done
 	d.writer = d.streamer.CreateDerivationWriter(d.group, d.transfer, d.allJobs)
 	for index := range d.allJobs {
 		d.jobs = append(d.jobs, newStripeJob(&d.allJobs[index], index))
 	}
+	d.beginDiskWait()
 	d.writer.ReserveSpace(func(err error) {
+		d.isAwaitingDisk = false
 		if err != nil {
 			done(nil, err)
 		} else {
@@ -184,7 +201,9 @@ func (d *derivation) computeWindow(window []*stripeJob) {
 		}
 		ranges, computed = append(ranges, next), append(computed, job)
 	}
+	d.beginDiskWait()
 	d.writer.ComputeRanges(ranges, func(results []RangeResult) {
+		d.isAwaitingDisk = false
 		for index, result := range results {
 			d.recordRange(computed[index], result)
 		}
@@ -241,7 +260,9 @@ func (d *derivation) finishRounds() {
 		d.done(nil, protocol.NewError(protocol.CodeUnreachable, "derivation %d was interrupted", d.transfer))
 		return
 	}
+	d.beginDiskWait()
 	d.writer.SyncBytes(func(verified []protocol.Label, err error) {
+		d.isAwaitingDisk = false
 		if err == nil && len(verified) == 0 {
 			err = protocol.NewError(protocol.CodeHolderUnreachable, "no stripe of derivation %d has enough sources; the last error is: %v", d.transfer, d.lastErr)
 		}
@@ -262,7 +283,11 @@ func (d *derivation) Interrupt() {
 
 // WriteKeys implements IncomingStream.
 func (d *derivation) WriteKeys(history protocol.TimelineID, done func(error)) {
-	d.writer.WriteKeys(history, done)
+	d.beginDiskWait()
+	d.writer.WriteKeys(history, func(err error) {
+		d.isAwaitingDisk = false
+		done(err)
+	})
 }
 
 // Finish implements IncomingStream.

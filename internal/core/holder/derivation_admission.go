@@ -2,10 +2,14 @@ package holder
 
 import (
 	"slices"
+	"time"
 
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
+
+// slowEncoderPeriod is how long after a disk timeout a peer declines derivations, so that the leaders of other groups need not meet it too.
+const slowEncoderPeriod = time.Minute
 
 func (r *Receiver) handleStartDerivation(request reactor.Request, start *protocol.StartDerivation) {
 	if int(start.Group) >= r.table.GetArchive().GroupCount {
@@ -35,7 +39,7 @@ func (r *Receiver) handleStartDerivation(request reactor.Request, start *protoco
 			r.abortTransfer(start.Group, start.Transfer, func() {})
 			return
 		}
-		stream := &derivation{localPeer: r.localPeer, streamer: r.streamer, group: start.Group, transfer: start.Transfer, allJobs: work.Jobs}
+		stream := newDerivation(r.localPeer, r.streamer, start, work.Jobs)
 		r.receiveTransfer(&incomingTransfer{
 			load: claimed, group: start.Group, transfer: start.Transfer, purpose: header.Purpose, stream: stream, startedAt: r.reactor.GetNow(), history: work.History,
 		}, header)
@@ -51,6 +55,27 @@ func (r *Receiver) hasDerivationSlot() bool {
 		}
 	}
 	return runningCount < maxDerivationCount
+}
+
+// checkDerivationProgress returns an error if the disk has exceeded the DiskTimeout of probe. The requests to sources have their own timeouts.
+func (r *Receiver) checkDerivationProgress(probe *protocol.ProbeTransfer) *protocol.Error {
+	for _, incoming := range r.transfers {
+		running, isDerivation := incoming.stream.(*derivation)
+		if !isDerivation || probe.DiskTimeout <= 0 || incoming.group != probe.Group || incoming.transfer != probe.Transfer {
+			continue
+		}
+		timeout := time.Duration(float64(probe.DiskTimeout) * (1 + float64(incoming.byteCount)/protocol.MaxBatchSize))
+		if running.hasDiskWaitExceeded(timeout) {
+			r.slowEncoderUntil = r.reactor.GetNow() + slowEncoderPeriod
+			return protocol.NewError(protocol.CodeOverloaded, "derivation %d has waited over %s for the disk of peer %s", probe.Transfer, timeout.Round(time.Millisecond), r.reactor.Self)
+		}
+	}
+	return nil
+}
+
+// isBehindAsEncoder reports whether a further derivation would wait for the disk or for the outputs of earlier ones.
+func (r *Receiver) isBehindAsEncoder() bool {
+	return r.reactor.GetNow() < r.slowEncoderUntil || r.countUndispersedBytes() > protocol.MaxBatchSize
 }
 
 // countUndispersedBytes returns the size of the parity that the peer has computed or is computing. A further output would leave behind it.

@@ -124,7 +124,7 @@ func (h *Holder) HasUnclearedLabels() bool { return h.disk.hasUnclearedLabels() 
 
 // IsImporting implements witness.Holder.
 func (h *Holder) IsImporting(period time.Duration) bool {
-	return h.Receiver.lastImportAt != 0 && h.peer.reactor.GetNow()-h.Receiver.lastImportAt < period
+	return h.Receiver.imports.hasImportSince(h.peer.reactor.GetNow() - period)
 }
 
 // IsCopyOverdue reports whether this process alone has held a copy for too long.

@@ -68,11 +68,17 @@ func interleaveClasses(classes [][]Document, turnCount int) (documents []Documen
 }
 
 func planNewStripes(documents []NewDocument) []Job {
-	pool, isRecent := make([]Document, len(documents)), map[protocol.ObjectID]bool{}
-	for index, document := range documents {
-		pool[index], isRecent[document.Copy.Object] = document.Document, !document.IsBacklog
+	var jobs []Job
+	pool, isRecent := make([]Document, 0, len(documents)), map[protocol.ObjectID]bool{}
+	for _, document := range documents {
+		isRecent[document.Copy.Object] = !document.IsBacklog
+		if document.IsVolatile {
+			jobs = append(jobs, packDocuments([]Document{document.Document}, JobProtect)...)
+		} else {
+			pool = append(pool, document.Document)
+		}
 	}
-	jobs := packDocuments(pool, JobProtect)
+	jobs = append(packDocuments(pool, JobProtect), jobs...)
 	for index := range jobs {
 		jobs[index].IsUnbudgeted = slices.ContainsFunc(jobs[index].Documents, func(member Document) bool { return isRecent[member.Copy.Object] })
 	}

@@ -20,6 +20,8 @@ type NewDocument struct {
 	Document
 	// IsBacklog means that no recent store or waiting client accounts for the cost of its stripe, which therefore counts as repair.
 	IsBacklog bool
+	// IsVolatile gives the document a stripe of its own, because a write during the encoding drops a stripe for all its members.
+	IsVolatile bool
 }
 
 // Group is the input of PlanWork.

@@ -5,10 +5,12 @@ import "custody/internal/protocol"
 // Each penalty outweighs the sum of all lower ones, and their sum is below the penalty that placement.ChoosePeers gives a suspect peer.
 const (
 	// sharedDomainPenalty applies for each member in the candidate's failure domain. It exceeds any load, of which each replica is 1.
-	sharedDomainPenalty = 1 << 18
+	sharedDomainPenalty = 1 << 17
 	slowUplinkPenalty   = 16 * sharedDomainPenalty
+	// decodingPenalty leaves a peer that could decode with the group's keys to a group that has no other candidate.
+	decodingPenalty = 2 * slowUplinkPenalty
 	// stalledPenalty is the highest, so that peers which never become voters cannot keep a group from trying the others.
-	stalledPenalty = 2 * slowUplinkPenalty
+	stalledPenalty = 2 * decodingPenalty
 	// excludedPenalty puts the peers that a recruitment cannot take behind all others.
 	excludedPenalty = 2*stalledPenalty - 1
 )
@@ -19,7 +21,8 @@ type candidateFacts struct {
 	supportedFormat   protocol.FormatVersion
 	hasStalled        bool // It was chosen recently, and did not become a voter.
 	hasSlowUplink     bool
-	sharedDomainCount int // Of the members in its failure domain, apart from the replaced one.
+	canDecode         bool // It holds or expects as many shards of a stripe of the group as that has columns.
+	sharedDomainCount int  // Of the members in its failure domain, apart from the replaced one.
 	replicaCount      int
 	hasLongUptime     bool
 	replicaShare      int // The mean of replicaCount over all dialable peers.
@@ -47,6 +50,9 @@ func rankCandidate(candidate candidateFacts, limits candidateLimits) (penalty in
 	penalty = candidate.sharedDomainCount*sharedDomainPenalty + candidate.getLoad()
 	if candidate.hasSlowUplink {
 		penalty += slowUplinkPenalty
+	}
+	if candidate.canDecode {
+		penalty += decodingPenalty
 	}
 	if candidate.hasStalled {
 		penalty += stalledPenalty

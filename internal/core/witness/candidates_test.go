@@ -21,6 +21,8 @@ func TestRankCandidateOrdersPeers(t *testing.T) {
 		{sharedDomainCount: manyMembers, replicaCount: manyReplicas},
 		{hasSlowUplink: true},
 		{hasSlowUplink: true, sharedDomainCount: manyMembers, replicaCount: manyReplicas},
+		{canDecode: true},
+		{canDecode: true, hasSlowUplink: true, sharedDomainCount: manyMembers, replicaCount: manyReplicas},
 		{hasStalled: true},
 		{hasStalled: true, hasSlowUplink: true},
 	} {

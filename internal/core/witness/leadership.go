@@ -50,6 +50,7 @@ type leadership struct {
 	raiser      *formatRaiser
 	planner     *parityPlanner
 	detector    *absenceDetector
+	encoders    *encoderSupervisor
 	monitors    *monitorUpdater
 	collections *collectionUpdater
 	uploads     *uploadCollector
@@ -58,6 +59,8 @@ type leadership struct {
 func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserver {
 	leader := &Leader{Leader: term, reactor: s.reactor, proposals: map[proposalKey]*proposal{}}
 	shared := leaderContext{reactor: s.reactor, table: s.table, leader: leader, group: leader.GetGroupConfig().Group}
+	detector := newAbsenceDetector(shared)
+	encoders := newEncoderSupervisor(shared, detector)
 	l := &leadership{
 		leaderContext: shared,
 		unregister:    func() { delete(s.leaderships, shared.group) },
@@ -69,8 +72,9 @@ func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserv
 		notifier:      newNotifier(shared, s.restarts),
 		repairer:      newRepairer(shared, s.host, s.population, func() { s.replacementCount++ }),
 		raiser:        &formatRaiser{leaderContext: shared},
-		planner:       newParityPlanner(shared, newDeriver(shared, s.searchHistory), s.holder),
-		detector:      newAbsenceDetector(shared),
+		planner:       newParityPlanner(shared, newDeriver(shared, s.searchHistory, encoders), s.holder),
+		detector:      detector,
+		encoders:      encoders,
 		collections:   &collectionUpdater{leaderContext: shared},
 		monitors:      newMonitorUpdater(shared),
 		uploads:       &uploadCollector{leaderContext: shared, idleSince: s.reactor.GetNow()},
@@ -92,6 +96,7 @@ func (l *leadership) HandleTick() {
 	l.monitors.updateMonitors()
 	l.supervisor.superviseHolders()
 	l.notifier.notifyHolders()
+	l.encoders.handleTick()
 	l.detector.handleTick()
 	l.uploads.collectUploads()
 	l.planner.handleTick()
@@ -143,7 +148,7 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 		l.reader.answerConfirmed(reply, func() protocol.Message { return l.planner.awaitProtection(request) })
 	case *protocol.ReportSources:
 		l.detector.reportHolders(caller, request.FailedHolders)
-		l.planner.reportWrongStripes(request.WrongStripes)
+		l.planner.reportWrongStripes(caller, request.WrongStripes)
 		reply(&protocol.Done{})
 	case *protocol.ListRecords:
 		l.reader.listScope(caller, *request, reply)

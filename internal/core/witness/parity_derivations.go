@@ -65,12 +65,15 @@ type derivation struct {
 	lacksSpace bool                  // The search has found no encoder, and met a full one.
 	plans      []protocol.StripePlan // One for each job.
 	transfer   protocol.TransferID
+	// failureCount is the highest of its jobs before this attempt.
+	failureCount int
 }
 
-// deriver runs the jobs of the latest plan. The supervisor aborts a transfer that its encoder is not working on, also one of an earlier leader.
+// deriver runs the jobs of the latest plan.
 type deriver struct {
 	leaderContext
-	history *placement.History
+	history  *placement.History
+	encoders *encoderSupervisor
 
 	jobs           []repairplan.Job // Those that have not started.
 	pending        []*derivation    // Those with a transfer.
@@ -80,10 +83,15 @@ type deriver struct {
 	budget         repairplan.Budget
 	nextBudgetedAt reactor.Instant
 	failedEncoders []protocol.PeerID // The latest last.
+	// writtenAt has the documents whose write has dropped a new stripe within the last epoch.
+	writtenAt map[protocol.ObjectID]reactor.Instant
 }
 
-func newDeriver(shared leaderContext, history *placement.History) *deriver {
-	return &deriver{leaderContext: shared, history: history, lanes: map[repairplan.Admission]*lane{}, deferrals: map[jobKey]deferral{}, nextRetryAt: untilDerivationEnds}
+func newDeriver(shared leaderContext, history *placement.History, encoders *encoderSupervisor) *deriver {
+	return &deriver{
+		leaderContext: shared, history: history, encoders: encoders, nextRetryAt: untilDerivationEnds,
+		lanes: map[repairplan.Admission]*lane{}, deferrals: map[jobKey]deferral{}, writtenAt: map[protocol.ObjectID]reactor.Instant{},
+	}
 }
 
 // getRetryDelay grows to an epoch, because a search can cost dozens of handshakes. It stays short while a client may be waiting for a busy archive.
@@ -113,6 +121,7 @@ func (d *deriver) hasDueRetry() bool { return d.reactor.GetNow() >= d.nextRetryA
 func (d *deriver) forgetOldFailures() {
 	now := d.reactor.GetNow()
 	d.nextRetryAt = untilDerivationEnds
+	maps.DeleteFunc(d.writtenAt, func(_ protocol.ObjectID, writtenAt reactor.Instant) bool { return now-writtenAt > d.getPacedEpoch() })
 	maps.DeleteFunc(d.deferrals, func(_ jobKey, deferred deferral) bool {
 		if deferred.until > now {
 			d.nextRetryAt = min(d.nextRetryAt, deferred.until)
@@ -176,7 +185,7 @@ func (d *deriver) findEncoder(started *derivation) {
 	for _, job := range started.Jobs {
 		for _, key := range listJobKeys(job) {
 			deferred := d.deferrals[key]
-			deferred.until = untilDerivationEnds
+			deferred.until, started.failureCount = untilDerivationEnds, max(started.failureCount, deferred.failureCount)
 			d.deferrals[key] = deferred
 		}
 	}
@@ -249,6 +258,7 @@ func (d *deriver) prepareDerivation(started *derivation) {
 			return
 		}
 		started.transfer, d.pending = prepared.Transfer, append(d.pending, started)
+		d.encoders.watchDerivation(&d.leader.GetLedger().GetTransfers().FindTransfer(started.transfer).PendingTransfer, started.failureCount)
 		start := &protocol.StartDerivation{Group: d.group, Transfer: started.transfer}
 		reactor.Call(d.reactor, started.encoder, start, d.reactor.ScalePeerTimeout(started.encoder, startTimeout), func(_ *protocol.Done, err error) {
 			if err != nil && d.leader.GetLedger().IsPending(started.transfer) {
@@ -268,40 +278,58 @@ func (d *deriver) handleApplied() {
 	})
 }
 
-// hasCommitted reports whether the ledger has an output of a transfer that has just ended.
-func (d *deriver) hasCommitted(id protocol.StripeID, transfer protocol.TransferID) bool {
-	if stripe := d.getStripes().FindStripe(id); stripe != nil {
-		for shard := range d.getStripes().IterateShards(stripe) {
-			if shard.Label.Transfer == transfer {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// finishDerivation defers each job that has failed, so that one bad source blocks no other job.
+// finishDerivation defers what may have made a job fail, so that one bad source blocks no other job.
 func (d *deriver) finishDerivation(ended *derivation) {
-	hasSucceeded := false
+	hasSucceeded, hasFailed := false, false
 	for index, job := range ended.Jobs {
-		isCommitted := ended.transfer != 0 && d.hasCommitted(ended.plans[index].ID, ended.transfer)
-		hasSucceeded = hasSucceeded || isCommitted
-		for _, key := range listJobKeys(job) {
-			if isCommitted {
-				delete(d.deferrals, key)
-			} else {
+		isCommitted := ended.transfer != 0 && d.hasOutput(ended.plans[index].ID, ended.transfer)
+		isFailed := !isCommitted && !d.recordWrittenMembers(job)
+		hasSucceeded, hasFailed = hasSucceeded || isCommitted, hasFailed || isFailed
+		for keyIndex, key := range listJobKeys(job) {
+			if isFailed && (!ended.lacksSpace || job.Stripe != 0 || isLongMember(job, keyIndex)) {
 				d.deferJob(key, ended)
+				continue
+			}
+			delete(d.deferrals, key)
+			if !isCommitted {
+				d.nextRetryAt = 0
 			}
 		}
 	}
 	if ended.transfer != 0 {
 		d.failedEncoders = slices.DeleteFunc(d.failedEncoders, func(encoder protocol.PeerID) bool { return encoder == ended.encoder })
-		if !hasSucceeded {
+		if hasSucceeded {
+			d.encoders.recordSuccess(ended.transfer)
+		} else if hasFailed {
 			d.failedEncoders = append(d.failedEncoders[max(len(d.failedEncoders)+1-maxFailedEncoderCount, 0):], ended.encoder)
 		}
 	}
 	d.getLane(ended.admission).runningCount--
 	d.reactor.Defer(d.startDerivations)
+}
+
+// isLongMember reports whether a stripe of the member at index would need over half the space of job.
+func isLongMember(job repairplan.Job, index int) bool {
+	return !slices.ContainsFunc(job.Documents, func(other repairplan.Document) bool { return other.Size > 2*job.Documents[index].Size })
+}
+
+// recordWrittenMembers reports whether a delete or overwrite has ended a member of a new stripe, which drops that stripe before its commit.
+func (d *deriver) recordWrittenMembers(job repairplan.Job) (hasWritten bool) {
+	if job.Stripe != 0 {
+		return false
+	}
+	for _, member := range job.Documents {
+		if current := d.leader.GetLedger().GetRecords().FindObject(member.Copy.Object); current == nil || current.Label.Version != member.Copy.Version {
+			d.writtenAt[member.Copy.Object], hasWritten = d.reactor.GetNow(), true
+		}
+	}
+	return hasWritten
+}
+
+// isVolatile reports whether a further write of a document would probably drop its new stripe.
+func (d *deriver) isVolatile(id protocol.ObjectID) bool {
+	_, wasWritten := d.writtenAt[id]
+	return wasWritten
 }
 
 // deferJob varies the delay after an encoder has failed, so that the members of a new stripe return to different plans, and part from a bad one.

@@ -27,6 +27,9 @@ const (
 	markStepCount = 24
 )
 
+// sendingFaults keep an encoder from passing its outputs on, although it answers.
+var sendingFaults = []protocol.RefusalReason{protocol.RefusalHungDisk, protocol.RefusalCannotDial, protocol.RefusalFailingHandoffs}
+
 // holderState is what this leader has observed of one holder.
 type holderState struct {
 	heardAt, pingedAt reactor.Instant
@@ -100,6 +103,18 @@ func (a *absenceDetector) reportHolders(caller protocol.Caller, holders []protoc
 	}
 }
 
+// checkEncoder pings a holder of undispersed outputs at once, because their stripes depend on it alone, and writes wait for them.
+func (a *absenceDetector) checkEncoder(encoder protocol.PeerID) {
+	switch state := a.holders[encoder]; {
+	case state == nil:
+		a.nextReviewAt = 0
+	case state.isPinging || state.isUnreachable || a.isPaused():
+	default:
+		state.isPinging = true
+		a.pings.EnqueueCall(reactor.PriorityHigh, func(done func()) { a.pingHolder(encoder, state, done) })
+	}
+}
+
 func (a *absenceDetector) getReviewInterval() time.Duration {
 	return min(a.getPacedEpoch()/reviewDivisor, overdueScanInterval)
 }
@@ -151,7 +166,7 @@ func (a *absenceDetector) reviewHolders() (isMissing map[protocol.PeerID]bool) {
 	now, settings := a.reactor.GetNow(), a.table.Orders.GetSettings()
 	maxHoldDuration := settings.Epoch + protocol.GracePeriod
 	loads := a.leader.GetLedger().GetRecords().Summarize(true, a.reactor.Clock.GetWallTime(), maxHoldDuration).Holders
-	stalledEncoders, previous := a.collectStalledEncoders(maxHoldDuration), a.holders
+	encoderHolds, previous := a.measureEncoderHolds(), a.holders
 	a.holders, isMissing = make(map[protocol.PeerID]*holderState, len(loads)), map[protocol.PeerID]bool{}
 	var failing []protocol.PeerID
 	failingCount, documentHolderCount := 0, 0
@@ -168,13 +183,15 @@ func (a *absenceDetector) reviewHolders() (isMissing map[protocol.PeerID]bool) {
 			state.reporters = nil
 		}
 		// A damaged copy cannot move, which is no fault of its holder.
-		isOverdue := load.OverdueCount > load.DamagedCount && !settings.RotationPaused || stalledEncoders[load.Holder]
+		encoderHold, isEncoder := encoderHolds[load.Holder]
+		isOverdue := load.OverdueCount > load.DamagedCount && !settings.RotationPaused || encoderHold > maxHoldDuration
+		state.isReported = state.isReported || isEncoder && !a.hasReviewed // This leader has not watched that derivation.
 		if !state.isFailing {
 			state.failingSince = now
 		}
 		state.isFailing = isOverdue || len(state.reporters) == minReporterCount
 		a.pingIfSuspect(load.Holder, state, isOverdue)
-		if state.isUnreachable {
+		if state.isUnreachable || isEncoder && slices.Contains(sendingFaults, a.table.Peers.GetFault(load.Holder)) {
 			isMissing[load.Holder] = true
 		} else if state.isFailing {
 			failingCount++
@@ -194,14 +211,13 @@ func (a *absenceDetector) reviewHolders() (isMissing map[protocol.PeerID]bool) {
 	return isMissing
 }
 
-// collectStalledEncoders returns the holders that have not passed on a parity object within maxHoldDuration after computing it.
-func (a *absenceDetector) collectStalledEncoders(maxHoldDuration time.Duration) map[protocol.PeerID]bool {
-	encoders, stored := map[protocol.PeerID]bool{}, a.leader.GetLedger().GetRecords()
+// measureEncoderHolds returns, for each holder that has not passed on a parity object, the longest time since it computed one.
+func (a *absenceDetector) measureEncoderHolds() map[protocol.PeerID]time.Duration {
+	encoders, stored := map[protocol.PeerID]time.Duration{}, a.leader.GetLedger().GetRecords()
 	for stripe := range a.getStripes().IterateStripes(0) {
 		for slot := range stripe.EncoderRows.IterateSlots() {
-			if row := a.getStripes().GetRow(stripe, slot); stored.MeasureHold(row) > maxHoldDuration {
-				encoders[stored.GetHolder(row)] = true
-			}
+			row := a.getStripes().GetRow(stripe, slot)
+			encoders[stored.GetHolder(row)] = max(encoders[stored.GetHolder(row)], stored.MeasureHold(row))
 		}
 	}
 	return encoders

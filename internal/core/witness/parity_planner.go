@@ -94,6 +94,8 @@ type parityPlanner struct {
 	blocked map[protocol.StripeID]blockedWrite
 	wrong   map[protocol.StripeID]bool
 	sampled map[protocol.StripeID]protocol.Position // A parity object with a later version ends the sample.
+
+	reportedAt map[protocol.PeerID]reactor.Instant // Of each caller's last accepted report of a wrong stripe.
 }
 
 func newParityPlanner(shared leaderContext, deriver *deriver, holder Holder) *parityPlanner {
@@ -103,7 +105,7 @@ func newParityPlanner(shared leaderContext, deriver *deriver, holder Holder) *pa
 		// Short terms must not postpone the periodic work for good, so the first compaction follows after one epoch.
 		compactedAt: now - (compactionEpochCount-1)*epoch,
 		blocked:     map[protocol.StripeID]blockedWrite{}, wrong: map[protocol.StripeID]bool{}, sampled: map[protocol.StripeID]protocol.Position{},
-		expedited: map[protocol.ObjectID]protocol.Version{},
+		expedited: map[protocol.ObjectID]protocol.Version{}, reportedAt: map[protocol.PeerID]reactor.Instant{},
 	}
 	p.timer = p.reactor.NewTimer(p.planWork)
 	p.getStripes().TakeBlockedSlots() // This replica has collected them as a follower.
@@ -315,7 +317,7 @@ func (p *parityPlanner) listNewDocuments() (listed []repairplan.NewDocument) {
 			p.isPlanPending = true
 		case isExpedited || isBacklog || version <= p.dueEnd:
 			counts[isBacklog]++
-			listed = append(listed, repairplan.NewDocument{Document: document, IsBacklog: isBacklog})
+			listed = append(listed, repairplan.NewDocument{Document: document, IsBacklog: isBacklog, IsVolatile: p.deriver.isVolatile(id)})
 		case len(heldBack) <= maxEarlyDocumentCount:
 			heldBack = append(heldBack, document)
 		}
@@ -326,7 +328,7 @@ func (p *parityPlanner) listNewDocuments() (listed []repairplan.NewDocument) {
 	}
 	for _, document := range early {
 		expedited[document.Copy.Object] = document.Copy.Version
-		listed = append(listed, repairplan.NewDocument{Document: document})
+		listed = append(listed, repairplan.NewDocument{Document: document, IsVolatile: p.deriver.isVolatile(document.Copy.Object)})
 	}
 	p.expedited, p.isHoldingBack = expedited, len(early) < len(heldBack)
 	p.isPlanPending = p.isPlanPending || p.isHoldingBack

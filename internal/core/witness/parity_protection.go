@@ -2,10 +2,12 @@ package witness
 
 import (
 	"iter"
+	"maps"
 	"slices"
 
 	"custody/internal/core/ledger/records"
 	"custody/internal/core/ledger/stripes"
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
@@ -129,10 +131,13 @@ func isConcentrated(table *stripes.Table, document *records.Object) bool {
 }
 
 // reportWrongStripes has the stripes replaced. A false report costs only budget, since a stripe stays until a newer one protects its members.
-func (p *parityPlanner) reportWrongStripes(ids []protocol.StripeID) {
+// The leader cannot check it, so a client other than an administrator has one stripe replaced in an epoch. Each failed decoding repeats a true report.
+func (p *parityPlanner) reportWrongStripes(caller protocol.Caller, ids []protocol.StripeID) {
+	now, isTrusted := p.reactor.GetNow(), caller.Role == protocol.RolePeer || caller.Role == protocol.RoleAdministrator
+	maps.DeleteFunc(p.reportedAt, func(_ protocol.PeerID, reportedAt reactor.Instant) bool { return now-reportedAt >= p.getPacedEpoch() })
 	for _, id := range ids {
-		if p.getStripes().FindStripe(id) != nil && !p.wrong[id] {
-			p.wrong[id], p.isPlanPending = true, true
+		if _, hasReported := p.reportedAt[caller.ID]; p.getStripes().FindStripe(id) != nil && !p.wrong[id] && (isTrusted || !hasReported && !caller.IsWriteOnly()) {
+			p.wrong[id], p.reportedAt[caller.ID], p.isPlanPending = true, now, true
 			p.reactor.Logger.Warn("a stripe has decoded to a wrong digest, and will be replaced", "group", p.group, "stripe", id)
 		}
 	}

@@ -36,6 +36,8 @@ type recruitmentState struct {
 	stalledPeers []protocol.PeerID
 	// blockedLearnerCount of them have not handed off their copies of the group.
 	blockedLearnerCount int
+	// decodingPeers is the result of collectDecodingPeers at the last choice of candidates.
+	decodingPeers map[protocol.PeerID]bool
 }
 
 // recruitment describes one search for a learner.
@@ -72,7 +74,7 @@ func (r *repairer) getCandidateFacts(peer protocol.PeerID, replaced protocol.Mem
 	record, _ := r.table.Peers.GetPeer(peer)
 	return candidateFacts{
 		isDialable: !record.Reachability.IsOutboundOnly, supportedFormat: record.GetSupportedFormat(),
-		hasStalled: slices.Contains(r.recruiting.stalledPeers, peer), hasSlowUplink: record.HasSlowUplink(),
+		hasStalled: slices.Contains(r.recruiting.stalledPeers, peer), hasSlowUplink: record.HasSlowUplink(), canDecode: r.recruiting.decodingPeers[peer],
 		sharedDomainCount: r.countDomainMembers(record.Domain, replaced), replicaCount: r.table.Routes.GetReplicaCount(peer),
 		hasLongUptime: record.HasLongUptime(), replicaShare: r.population.getReplicaShare(r.leader.GetGroupConfig()),
 	}
@@ -103,6 +105,7 @@ func countRequiredCandidates(r *reactor.Reactor, table *directory.Table, route p
 
 // chooseCandidates returns the non-witnesses to probe, the best first. Those that the limits of plan exclude still count as holders.
 func (r *repairer) chooseCandidates(plan recruitment) []protocol.PeerID {
+	r.recruiting.decodingPeers = r.collectDecodingPeers()
 	isIncluded := func(id protocol.PeerID) bool { return isCandidate(r.table, id) }
 	return placement.ChoosePeers(r.reactor, r.table, r.leader.GetGroupConfig(), probedCandidateCount, isIncluded, func(record protocol.PeerRecord) int {
 		if penalty, isAllowed := rankCandidate(r.getCandidateFacts(record.ID, plan.replaced), plan.limits); isAllowed {
@@ -121,7 +124,7 @@ func drawNonWitnesses(r *reactor.Reactor, table *directory.Table, route protocol
 }
 
 // recruitWitness probes some candidates, and adds the best of the first plan.requiredCount that answer as a learner.
-// It waits for further answers while that one has a slow uplink, or the limits exclude all of them.
+// It waits for further answers while that one has a slow uplink or can decode, or the limits exclude all of them.
 func (r *repairer) recruitWitness(plan recruitment) {
 	r.recruiting.hasUnreachableCandidate = false
 	candidates := r.chooseCandidates(plan)
@@ -149,7 +152,7 @@ func (r *repairer) recruitWitness(plan recruitment) {
 				r.recruiting.hasUnreachableCandidate = true
 			}
 			switch {
-			case answerCount >= plan.requiredCount && best != 0 && (pendingCount == 0 || !r.table.Peers.HasSlowUplink(best)):
+			case answerCount >= plan.requiredCount && best != 0 && (pendingCount == 0 || !r.table.Peers.HasSlowUplink(best) && !r.recruiting.decodingPeers[best]):
 				isDecided = true
 				r.addLearner(best, plan)
 			case pendingCount == 0:
@@ -190,6 +193,9 @@ func (r *repairer) addLearner(peer protocol.PeerID, plan recruitment) {
 			return
 		}
 		r.recruiting.isRunning = false
+		if !r.recruiting.decodingPeers[peer] && r.collectDecodingPeers()[peer] {
+			return // It has become an encoder since the choice, so the next tick chooses again.
+		}
 		if plan.isMove {
 			r.moved = plan.replaced.Replica
 		}

@@ -14,6 +14,7 @@ import (
 //
 //	removal.go           decides which voter leaves next
 //	candidates.go        decides who may be recruited, and in which order
+//	decoding_peers.go    finds the peers that must not get the group's keys
 //	recruitment.go       probes the candidates, and adds the best as a learner
 //	learner.go           promotes or removes the learner
 //	balance.go           moves the replicas of healthy voters

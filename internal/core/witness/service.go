@@ -74,7 +74,7 @@ func (s *Service) MayBeRestored() bool { return s.host.MayBeRestored() }
 // Holder is the peer's other role.
 type Holder interface {
 	multiraft.Holder
-	// IsImporting reports whether a store of several objects, in any group, has arrived within period.
+	// IsImporting reports whether the stores that have arrived within period, in any group, amount to a bulk load.
 	IsImporting(period time.Duration) bool
 }
 

@@ -31,6 +31,10 @@ func (r *reader) getStripes(id protocol.ObjectID) protocol.Message {
 }
 
 func (r *reader) getDerivation(encoder protocol.PeerID, transfer protocol.TransferID) protocol.Message {
+	// The encoder may have been recruited since its offer, and not know that yet.
+	if r.leader.GetGroupConfig().HasPeer(encoder) {
+		return protocol.NewError(protocol.CodeIneligible, "encoder %s is a witness of group %d", encoder, r.group)
+	}
 	state := r.leader.GetLedger()
 	jobs, err := state.GetStripes().ListJobs(encoder, transfer)
 	for index, job := range jobs {

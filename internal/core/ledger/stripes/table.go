@@ -261,6 +261,7 @@ func (t *Table) removeStripe(s *Stripe) {
 		t.ledger.Transfers.CancelOutputs(pending, s.ID)
 	}
 	delete(t.derivations, s.ID)
+	delete(t.blockedSlots, s.ID) // Only a leader takes them.
 	for shard := range t.IterateShards(s) {
 		if shard.Label.Object.IsParity() {
 			t.removeRow(shard)

@@ -1,0 +1,37 @@
+package witness
+
+import "custody/internal/protocol"
+
+// collectDecodingPeers returns the non-witnesses that hold or expect as many shards of one stripe as it has columns, as an encoder does.
+// A learner gets the member keys with its snapshot, so the disk of such a peer would then have a second copy of each member.
+func (c leaderContext) collectDecodingPeers() map[protocol.PeerID]bool {
+	state, table := c.leader.GetLedger(), c.getStripes()
+	receivers := map[protocol.StripeID][]protocol.PeerID{}
+	for pending := range state.IterateTransfers() {
+		for _, id := range pending.Objects {
+			if id.IsParity() {
+				receivers[id.GetStripe()] = append(receivers[id.GetStripe()], pending.Receiver)
+			} else if document := state.GetRecords().FindObject(id); document != nil && len(pending.Items) == 0 {
+				for stripe := range table.IterateStripesOf(document) {
+					receivers[stripe.ID] = append(receivers[stripe.ID], pending.Receiver)
+				}
+			}
+		}
+	}
+	canDecode, shardCounts := map[protocol.PeerID]bool{}, map[protocol.PeerID]int{}
+	for stripe := range table.IterateStripes(0) {
+		clear(shardCounts)
+		for _, receiver := range receivers[stripe.ID] {
+			shardCounts[receiver]++
+		}
+		for shard := range table.IterateShards(stripe) {
+			shardCounts[state.GetRecords().GetHolder(shard)]++
+		}
+		for peer, shardCount := range shardCounts {
+			if shardCount >= stripe.ColumnSlots.CountSlots() && !c.leader.GetGroupConfig().HasPeer(peer) {
+				canDecode[peer] = true
+			}
+		}
+	}
+	return canDecode
+}
