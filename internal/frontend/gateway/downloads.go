@@ -40,7 +40,7 @@ func (b *backend) startDownload(current *call, reader *client.Reader, deadline t
 	d := &download{backend: b, request: current.guarded, reader: reader, response: current.response}
 	b.downloads.addDownload(reader.Name)
 	var err error
-	if isConditional := current.readConditions.ifMatch != "" || current.ifRange != ""; !isConditional {
+	if !current.isConditionalRead() {
 		err = b.guard.CheckDownload(&current.guarded, reader)
 	}
 	if err == nil {

@@ -87,11 +87,19 @@ func (b *backend) GetObject(ctx context.Context, bucket, key string, byteRange *
 			return object, nil
 		}
 		current.etag = ""
-		if client.GetCode(err) != client.CodeSuperseded || time.Now().After(deadline) {
+		isSuperseded := client.GetCode(err) == client.CodeSuperseded
+		// The client may have the other ranges of the replaced version. It would repeat a 503, and so get the new one too.
+		if isSuperseded && reader.Length < reader.Size && !current.isConditionalRead() {
+			err, isSuperseded = gofakes3.ErrorMessage(gofakes3.ErrPreconditionFailed, "the object was replaced during the read of this range: start the download again"), false
+		}
+		if !isSuperseded || time.Now().After(deadline) {
 			return nil, current.convertError(err)
 		}
 	}
 }
+
+// isConditionalRead reports whether the call names the version that it expects.
+func (c *call) isConditionalRead() bool { return c.readConditions.ifMatch != "" || c.ifRange != "" }
 
 // matchIfRange requires etag. A date never matches: two versions may have the same Last-Modified.
 func (c *call) matchIfRange() bool { return c.ifRange == "" || c.ifRange == quoteETag(c.etag) }

@@ -11,7 +11,8 @@ import (
 
 // rclone obtains the size and ETag of an object before it reads it, but resumes a broken download with a bare Range.
 // The gateway may not have seen the break: it may have restarted, or the connection may have lost the sent bytes. So it
-// serves rclone a range that starts inside a recent version only if that is the last version that this process has described to it.
+// serves rclone a range of a recent version only if that is the last version that this process has described to it.
+// That includes the first range, because rclone reads a large object as concurrent ranges.
 //
 // A managed transfer of boto3 or the aws CLI also looks an object up first. After a break it requests the whole object again,
 // and writes it over the partial one. So only its first download after a lookup may have a recent version that was not described.
@@ -127,7 +128,7 @@ func (t *descriptionTable) matchesDescription(caller callerID, info *client.Info
 // isUnexpected reports whether the caller may take the bytes of reader for those of an earlier version.
 func (t *descriptionTable) isUnexpected(request *Request, reader *client.Reader) bool {
 	caller := request.caller
-	mayContinue := caller.isRclone() && reader.Offset > 0 || caller.isS3fs() ||
+	mayContinue := caller.isRclone() && request.HasRange || caller.isS3fs() ||
 		caller.isManagedTransfer && !request.HasRange && !t.unreadNames.hasKey(newDescription(caller, reader.Name))
 	return mayContinue && !t.matchesDescription(caller, &reader.Info)
 }
