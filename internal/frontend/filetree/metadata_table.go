@@ -93,7 +93,7 @@ func (t *MetadataTable) readRows(source io.Reader, directory string) error {
 	if err != nil {
 		return err
 	}
-	table := textfile.FindTable(text, func(title string) bool { return slices.Contains(pathKeys, convertTitle(title)) })
+	table := textfile.FindTable(text, func(title string) int { return slices.Index(pathKeys, convertTitle(title)) })
 	if table == nil {
 		return errors.New(`no header row has a column "path": start the file with a line such as "path,title,author"`)
 	}

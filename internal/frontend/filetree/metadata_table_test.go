@@ -37,6 +37,25 @@ func TestMetadataTableReadsWhatSpreadsheetsSave(t *testing.T) {
 	}
 }
 
+func TestMetadataTableFindsItsDelimiterBesideOthersInATitle(t *testing.T) {
+	for _, text := range []string{
+		"path;Author (surname, name)\na;Roe, Ada\n",
+		"path\tAuthor (surname, name)\na\tRoe, Ada\n",
+		"name;Author (surname, name)\na;Roe, Ada\n",
+		"name;Author (surname, path, year)\na;Roe, Ada\n",
+		"path,Author (surname; name)\na,Roe; Ada\n",
+	} {
+		table, err := readTestTable(t, text)
+		if err != nil {
+			t.Fatalf("%q: %v", text, err)
+		}
+		entry := treeEntry{Path: "a"}
+		if table.applyRow(&entry); !strings.Contains(fmt.Sprint(entry.Attributes.Metadata), ":Roe") {
+			t.Errorf("%q gives the file the metadata %v, expected its author", text, entry.Attributes.Metadata)
+		}
+	}
+}
+
 func TestMetadataTableNamesTheLineThatItRefuses(t *testing.T) {
 	for text, expected := range map[string]string{
 		"title\na":                 `no header row has a column "path"`,

@@ -42,7 +42,7 @@ func ParseVolunteers(reader io.Reader, ignoredColumns []string) ([]Volunteer, er
 	if err != nil {
 		return nil, err
 	}
-	table := textfile.FindTable(text, func(title string) bool { return hasTitle(nameTitles, title) })
+	table := textfile.FindTable(text, func(title string) int { return findTitle(nameTitles, title) })
 	if table == nil {
 		return nil, errors.New(`no header row has a column "name": start the file with the line "name,domain"`)
 	}
@@ -78,10 +78,12 @@ func findColumn(header []string, titles ...string) int {
 	return slices.IndexFunc(header, func(title string) bool { return hasTitle(titles, title) })
 }
 
-func hasTitle(titles []string, title string) bool {
+func hasTitle(titles []string, title string) bool { return findTitle(titles, title) >= 0 }
+
+func findTitle(titles []string, title string) int {
 	separators := strings.NewReplacer("_", " ", "-", " ")
 	key := GetNameKey(separators.Replace(title))
-	return slices.ContainsFunc(titles, func(other string) bool { return GetNameKey(separators.Replace(other)) == key })
+	return slices.IndexFunc(titles, func(other string) bool { return GetNameKey(separators.Replace(other)) == key })
 }
 
 func (l *rosterLayout) classifyColumns(ignoredColumns []string) error {
