@@ -33,6 +33,18 @@ func (c *Client) StatRecord(ctx context.Context, name string) (Record, error) {
 	return record, wrapError("stat", name, err)
 }
 
+// HasRecord reports whether a document of name is recorded. Unlike StatRecord, it also serves the depositor of a collection.
+func (c *Client) HasRecord(ctx context.Context, name string) (bool, error) {
+	err := c.checkAccess(name)
+	if err == nil {
+		_, err = c.fetchRecord(ctx, c.resolveName(name))
+	}
+	if GetCode(err) == CodeNotFound {
+		return false, nil
+	}
+	return err == nil, wrapError("stat", name, err)
+}
+
 // History returns the latest custody epochs of a document, oldest first.
 func (c *Client) History(ctx context.Context, name string) ([]Tenure, error) {
 	if err := c.checkAccess(name); err != nil {

@@ -62,10 +62,13 @@ func ReplaceFile(path string, mode fs.FileMode, writeContents func(io.Writer) er
 	return publishFile(path, mode, func(file *os.File) error { return writeContents(file) }, os.Rename)
 }
 
-// PublishFile durably renames an open file to path, which must be in the same directory.
-func PublishFile(file *os.File, path string) error {
+// PublishFile durably renames an open file to path, which must be in the same directory. checkFile runs just before the rename, and may prevent it.
+func PublishFile(file *os.File, path string, checkFile func() error) error {
 	preserveOwner(file, path)
 	err := file.Sync()
+	if err == nil {
+		err = checkFile()
+	}
 	if err == nil {
 		err = os.Rename(file.Name(), path)
 	}

@@ -14,6 +14,9 @@ import (
 	"golang.org/x/text/transform"
 )
 
+// ErrNotText is the error for a file in another encoding.
+var ErrNotText = errors.New("file is not UTF-8 text: save it as UTF-8")
+
 // NewDecoder returns a transformer that decodes UTF-8 or UTF-16 with a byte order mark, and copies any other input.
 func NewDecoder() transform.Transformer { return unicode.BOMOverride(encoding.Nop.NewDecoder()) }
 
@@ -35,14 +38,28 @@ func ReadFile(path string) (string, error) {
 
 // ReadText returns UTF-8, or UTF-16 with a byte order mark, as a string of at most maxSize bytes whose lines end in LF.
 func ReadText(reader io.Reader, maxSize int64) (string, error) {
+	text, err := ReadVerbatimText(reader, maxSize)
+	if err == nil && strings.ContainsRune(text, 0) {
+		return "", ErrNotText
+	}
+	return NormalizeLineEnds(text), err
+}
+
+// ReadVerbatimText is ReadText, but keeps every CR, and accepts NUL.
+func ReadVerbatimText(reader io.Reader, maxSize int64) (string, error) {
 	decoded, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, NewDecoder()), maxSize+1))
 	switch {
 	case err != nil:
 		return "", err
 	case int64(len(decoded)) > maxSize:
 		return "", fmt.Errorf("file exceeds the limit of %d bytes", maxSize)
-	case !utf8.Valid(decoded) || strings.ContainsRune(string(decoded), 0):
-		return "", errors.New("file is not UTF-8 text: save it as UTF-8")
+	case !utf8.Valid(decoded):
+		return "", ErrNotText
 	}
-	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(decoded)), nil
+	return string(decoded), nil
+}
+
+// NormalizeLineEnds replaces CRLF and CR by LF.
+func NormalizeLineEnds(text string) string {
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
 }

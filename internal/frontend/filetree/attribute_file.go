@@ -34,7 +34,7 @@ var contentKeys = []string{modificationTimeKey, "md5chksum"}
 
 // attributeEntry has the attributes of one file or subdirectory.
 type attributeEntry struct {
-	Name        string            `json:"name"`          // The name of a directory ends in a slash.
+	Name        string            `json:"name"`          // The name of a directory ends in a slash. In a bag it may be a path.
 	MD5         string            `json:"md5,omitempty"` // Hexadecimal digest of the contents that the contentKeys describe.
 	ContentType string            `json:"content_type,omitempty"`
 	Metadata    map[string]string `json:"metadata,omitempty"`

@@ -3,6 +3,7 @@ package filetree
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ type attributeChange struct {
 type attributeChanges struct {
 	mutex      sync.Mutex
 	partitions *partitionedPaths
-	hasFile    sync.Map // For each directory below the root, whether it had an attribute file.
+	hasFile    sync.Map // For each directory below the root, whether it or one above it had an attribute file.
 }
 
 // recordAttributes notes what the exported entry at path needs in an attribute file. hasExactTime means that the file holds the document's time.
@@ -49,26 +50,55 @@ func (j *exporter) recordAttributes(path string, info client.Info, hasExactTime 
 	if change.Entry.isEmpty() && !j.hasAttributeFile(change.Directory) {
 		return encodingErr
 	}
-	encoded, _ := json.Marshal(change) // Strings cause no error.
 	j.attributes.mutex.Lock()
 	defer j.attributes.mutex.Unlock()
-	return cmp.Or(j.attributes.partitions.addPath(int(crc32.ChecksumIEEE([]byte(change.Directory))%attributePartitionCount), string(encoded)), encodingErr)
+	return cmp.Or(addAttributeChange(j.attributes.partitions, change), encodingErr)
 }
 
+func addAttributeChange(partitions *partitionedPaths, change attributeChange) error {
+	encoded, _ := json.Marshal(change) // Strings cause no error.
+	return partitions.addPath(int(crc32.ChecksumIEEE([]byte(change.Directory))%attributePartitionCount), string(encoded))
+}
+
+// hasAttributeFile reports whether a line for an entry of directory may exist. That of a bag is further up.
 func (j *exporter) hasAttributeFile(directory string) bool {
 	hasFile, isKnown := j.attributes.hasFile.Load(directory)
 	if !isKnown {
 		_, err := j.root.Lstat(filepath.Join(directory, AttributeFileName))
-		hasFile = !errors.Is(err, fs.ErrNotExist)
+		hasFile = !errors.Is(err, fs.ErrNotExist) || directory != "." && j.hasAttributeFile(filepath.Dir(directory))
 		j.attributes.hasFile.Store(directory, hasFile)
 	}
 	return hasFile.(bool)
 }
 
 // writeAttributeFiles applies the recorded changes. It continues after an error, and returns the first.
-func (j *exporter) writeAttributeFiles() (firstErr error) {
+func (j *exporter) writeAttributeFiles(ctx context.Context) error {
+	bagChanges := newPartitionedPaths(attributePartitionCount)
+	defer bagChanges.Close()
+	err := j.visitAttributeChanges(j.attributes.partitions, func(directory string, changes []attributeEntry) error {
+		bag, relative := j.findEnclosingBag(directory)
+		if bag == "" {
+			return j.updateAttributeFile(directory, changes)
+		}
+		for index, entry := range changes {
+			changes[index], entry.Name = attributeEntry{Name: entry.Name}, relative+entry.Name
+			if err := addAttributeChange(bagChanges, attributeChange{Directory: bag, Entry: entry}); err != nil {
+				return err
+			}
+		}
+		// An export that did not know of the bag may have left these lines in its payload.
+		if _, err := j.root.Lstat(filepath.Join(directory, AttributeFileName)); err != nil || j.isPayloadFile(ctx, directory) {
+			return nil //nolint:nilerr // There is no file to update.
+		}
+		return j.updateAttributeFile(directory, changes)
+	})
+	return cmp.Or(err, j.visitAttributeChanges(bagChanges, j.updateAttributeFile))
+}
+
+// visitAttributeChanges passes the changes of each directory to applyChanges. It continues after an error of that, and returns the first.
+func (j *exporter) visitAttributeChanges(partitions *partitionedPaths, applyChanges func(directory string, changes []attributeEntry) error) (firstErr error) {
 	for index := range attributePartitionCount {
-		encodedChanges, err := j.attributes.partitions.readPaths(index)
+		encodedChanges, err := partitions.readPaths(index)
 		if err != nil {
 			return err
 		}
@@ -81,7 +111,7 @@ func (j *exporter) writeAttributeFiles() (firstErr error) {
 			changesByDirectory[change.Directory] = append(changesByDirectory[change.Directory], change.Entry)
 		}
 		for directory, changes := range changesByDirectory {
-			if err := j.updateAttributeFile(directory, changes); err != nil && firstErr == nil {
+			if err := applyChanges(directory, changes); err != nil && firstErr == nil {
 				firstErr = fmt.Errorf("the content types and metadata of the files in %s are not saved: %w", filepath.Join(j.Directory, directory), err)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime"
 	"time"
 
@@ -66,9 +67,16 @@ func DownloadFile(ctx context.Context, archive *client.Client, options DownloadO
 			return client.Info{}, err
 		}
 	}
+	root, err := os.OpenRoot(filepath.Dir(path))
+	if err == nil {
+		defer root.Close()
+	}
 	info, err := readVersion(ctx, archive, options.Name, options.getReadOptions(), func(reader *client.Reader) error {
-		return options.replaceFile(path, reader)
+		return options.replaceFile(root, path, reader)
 	})
+	if root != nil && (err == nil || errors.Is(err, client.ErrNotFound)) { // No download can resume it any longer.
+		removeUnlockedFile(root, getPartialPath(filepath.Base(path)))
+	}
 	if written, statErr := os.Stat(path); err == nil && statErr == nil {
 		if warning := getModeWarning(path, written); warning != "" {
 			options.OnWarning(warning)
@@ -128,9 +136,16 @@ func (w *interruptibleWriter) Write(data []byte) (int, error) {
 	}
 }
 
-func (o DownloadOptions) copyDocument(destination io.Writer, reader *client.Reader) error {
+func (o DownloadOptions) checkRange(reader *client.Reader) error {
 	if o.Offset+o.Length > 0 && o.Offset >= reader.Size {
 		return protocol.NewError(client.CodeInvalid, "the range starts at byte %d, and %q has %d bytes", o.Offset, reader.Name, reader.Size)
+	}
+	return nil
+}
+
+func (o DownloadOptions) copyDocument(destination io.Writer, reader *client.Reader) error {
+	if err := o.checkRange(reader); err != nil {
+		return err
 	}
 	_, err := reader.WriteTo(newProgressWriter(destination, 0, reader.Length, o.OnProgress))
 	return err

@@ -54,9 +54,11 @@ type exporter struct {
 	// temporaryNamedDocuments has the paths of the documents that are named like a temporary file.
 	temporaryNamedDocuments sync.Map
 	leftoverRemovals        sync.Map // A *sync.Once for each directory below root.
+	partialDirectories      sync.Map // The directories below root in which removeLeftovers has seen a partialFile.
 	unansweredGroups        sync.Map // The groups that failed a lookup of isKnownAbsent.
 
 	attributes               attributeChanges
+	bags                     *exportedBags
 	stopExport               context.CancelCauseFunc
 	timeWarning, modeWarning sync.Once
 }
@@ -84,6 +86,7 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 	job := &exporter{ExportOptions: options, id: exportID(drawNamePart()), archive: archive, checker: archive.NewCopyChecker(ctx), root: root, tracker: tracker}
 	job.stopExport, job.attributes.partitions = stopExport, newPartitionedPaths(attributePartitionCount)
 	defer job.attributes.partitions.Close()
+	job.bags = newExportedBags()
 	job.prepareDirectory(ctx, ".")
 	defer job.lockTemporaryFiles()()
 	if job.ignoresLetterCase() {
@@ -103,18 +106,27 @@ func Export(ctx context.Context, archive *client.Client, options ExportOptions, 
 	workers.Wait()
 	job.reader.finishReads(ctx)
 	job.syncs.drainQueue()
-	return cmp.Or(context.Cause(ctx), job.writeAttributeFiles(), job.finishDirectories(ctx, ctx.Err() == nil && err == nil), err, tracker.checkOutcomes(ctx))
+	return cmp.Or(context.Cause(ctx), job.writeAttributeFiles(ctx), job.finishDirectories(ctx, ctx.Err() == nil && err == nil), err, tracker.checkOutcomes(ctx))
 }
 
 func (j *exporter) listDocuments(ctx context.Context, documents chan<- client.Record) error {
-	defer close(documents)
+	var waiting []client.Record
+	defer func() {
+		for _, record := range waiting {
+			documents <- record
+		}
+		close(documents)
+	}()
 	for record, err := range j.archive.List(ctx, client.ListOptions{Prefix: j.Prefix, ContinueOnError: true, RecordsOnly: true}) {
 		if err != nil {
 			j.reader.stopIfLinkIsDead(err)
 			return err
 		}
-		j.tracker.foundCount.Add(1)
-		documents <- record
+		if j.tracker.foundCount.Add(1); j.noteListedDocument(record) {
+			waiting = append(waiting, record)
+		} else {
+			documents <- record
+		}
 	}
 	return nil
 }
@@ -148,6 +160,11 @@ func (j *exporter) checkSkipped(ctx context.Context, records []*client.Record) {
 // exportDocument queues the read of a document or records its outcome, unless its file is up to date.
 func (j *exporter) exportDocument(ctx context.Context, record client.Record) (isUpToDate bool) {
 	path, isDirectory, err := getLocalPath(record.Name[len(j.Prefix):], record.Size)
+	if err == nil && hasAttributeFileName(path) {
+		if bag, _ := j.findEnclosingBag(filepath.Dir(path)); bag == "" {
+			err = errors.New("the name is that of the file with the directory's content types and metadata: read it with 'custody get', or export the whole bag that has it")
+		}
+	}
 	if err == nil && !isDirectory {
 		err = j.claimPath(ctx, path)
 	}
@@ -158,6 +175,7 @@ func (j *exporter) exportDocument(ctx context.Context, record client.Record) (is
 		j.recordResult(ctx, path, record.Info, j.exportDirectory(ctx, path, record.Info))
 	case j.isUnchanged(path, record.Info):
 		j.addParents(path) // An interrupted run may have written the file.
+		j.removePartialFile(ctx, path)
 		status, err := j.root.Lstat(path)
 		if err == nil {
 			err = j.recordAttributes(path, record.Info, status.ModTime().Equal(getModificationTime(record.Info)))
@@ -270,9 +288,6 @@ func getLocalPath(relative string, size int64) (path string, isDirectory bool, e
 	if path, err = filepath.Localize(relative); err != nil || path == "." {
 		return "", false, errors.New(`the name has a segment that is empty, ".", ".." or not a valid file name: read it with 'custody get'`)
 	}
-	if strings.EqualFold(filepath.Base(path), AttributeFileName) {
-		return "", false, errors.New("the name is that of the file with the directory's content types and metadata: read it with 'custody get', and remove it")
-	}
 	return path, isDirectory, nil
 }
 
@@ -327,6 +342,7 @@ func (j *exporter) queueDownload(ctx context.Context, record client.Record, path
 				_ = j.root.Remove(temporaryPath)
 			} else {
 				j.addParents(path)
+				j.removePartialFile(ctx, path)
 				err = j.recordAttributes(path, info, written.hasExactTime)
 			}
 			j.recordResult(ctx, path, info, err)

@@ -17,7 +17,6 @@ import (
 
 	"custody/client"
 	"custody/internal/base/fsutil"
-	"custody/internal/frontend/fixity"
 	"custody/internal/protocol"
 )
 
@@ -43,7 +42,7 @@ type ImportOptions struct {
 	NoWait bool
 	// Metadata, if not nil, takes precedence over the attribute files of the tree.
 	Metadata *MetadataTable
-	// SkipBagCheck stores a BagIt bag without comparing it with its manifests.
+	// SkipBagCheck stores each BagIt bag without comparing it with its manifests, or with the documents under its prefix.
 	SkipBagCheck bool
 }
 
@@ -65,7 +64,7 @@ type importer struct {
 	writer  *client.BulkWriter
 	checker *client.CopyChecker
 	tracker *Tracker
-	bag     *fixity.Tree // The files as checkBag has compared them, or nil.
+	bags    importedBags
 	// storesEveryFile makes the import compare no contents and ask no holder.
 	storesEveryFile bool
 	// replacesUnreachable makes the import store a file again although the holder of its document may return.
@@ -93,15 +92,14 @@ func Import(ctx context.Context, archive *client.Client, options ImportOptions, 
 	if !options.NoWait {
 		job.waiter = archive.NewProtectionWaiter()
 	}
-	if err := job.checkBag(ctx); err != nil {
-		return err
-	}
+	job.bags = importedBags{}
 	partitions := newPartitionedPaths(archive.GetGroupCount())
 	defer partitions.Close()
 	if err := job.collectItems(ctx, partitions); err != nil {
 		return err
 	}
-	err = job.importItems(ctx, partitions, func(importItem) bool { return true })
+	job.importTagFiles(ctx)
+	err = job.importItems(ctx, partitions, job.selectRemainingItem)
 	if err != nil || options.NoWait {
 		return err
 	}
@@ -250,7 +248,7 @@ func (j *importer) importFile(ctx context.Context, item importItem, record *clie
 	}
 	defer file.Close()
 	status, err := file.Stat()
-	if err = cmp.Or(err, j.bag.CheckUnmodified(item.Path, file)); err != nil {
+	if err = cmp.Or(err, j.checkBagFile(item, file)); err != nil {
 		return err
 	}
 	hasEqualContents := false
@@ -403,6 +401,7 @@ func (j *importer) recordConflict(ctx context.Context, item importItem, hasEqual
 }
 
 func (j *importer) recordFailure(ctx context.Context, outcome Outcome, item importItem, err error) {
+	j.noteBagFailure(item, outcome)
 	j.tracker.recordFailure(ctx, outcome, j.getLocalPath(item), err)
 }
 

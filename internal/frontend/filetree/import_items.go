@@ -42,8 +42,12 @@ func (j *importer) readItems(partitions *partitionedPaths, group int) ([]importI
 // collectItems sorts the entries of the tree by witness group, so that batches are full.
 func (j *importer) collectItems(ctx context.Context, partitions *partitionedPaths) error {
 	getSpellings := sync.OnceValue(func() *storedSpellings { return j.listStoredSpellings(ctx) })
-	walk := walker{root: j.Directory, skipsLinks: j.SkipLinks, tracker: j.tracker}
+	walk := walker{root: j.Directory, skipsLinks: j.SkipLinks, tracker: j.tracker, isDocument: j.bags.isListed}
+	walk.onDirectory = func(path string) error { return j.enterDirectory(ctx, path) }
 	walk.onEntry = func(entry treeEntry) error {
+		if isDirectoryName(entry.Path) {
+			defer j.leaveDirectory(ctx, entry.Path)
+		}
 		j.Metadata.applyRow(&entry)
 		item := importItem{entry, j.Prefix + entry.Path}
 		err := client.ValidateName(item.Name)
@@ -65,6 +69,7 @@ func (j *importer) collectItems(ctx context.Context, partitions *partitionedPath
 			if !entry.IsImplied {
 				j.tracker.foundCount.Add(1)
 			}
+			j.addTagItem(item)
 			return partitions.addPath(int(j.archive.GetGroup(item.Name)), j.encodeItem(item))
 		}
 		return nil

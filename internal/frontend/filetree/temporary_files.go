@@ -19,7 +19,7 @@ import (
 // leftoverWorkerCount bounds the concurrent lookups for the leftovers of one directory.
 const leftoverWorkerCount = 32
 
-// temporaryNamePattern matches the files in which an export keeps a document until it is complete. It captures the exportID.
+// temporaryNamePattern matches the files in which a download keeps a document until it is complete. It captures the exportID.
 var temporaryNamePattern = regexp.MustCompile(`^\.custody-([0-9a-f]{12})[0-9a-f]{12}\.partial$`)
 
 // exportID identifies one run of Export.
@@ -89,17 +89,25 @@ func (j *exporter) removeLeftovers(ctx context.Context, directory string) {
 				continue
 			}
 			path, owner := filepath.Join(directory, entry.Name()), exportID(match[1])
-			if _, isDocument := j.temporaryNamedDocuments.Load(path); !isDocument && owner != j.id && !isResumable(owner, entry) && !owner.isRunning(filepath.Join(j.Directory, directory)) {
+			if owner == partialFileID {
+				j.partialDirectories.Store(directory, nil)
+			}
+			if owner != j.id && !isResumable(owner, entry) && !owner.isRunning(filepath.Join(j.Directory, directory)) {
 				workers.Go(func() error {
-					if j.isKnownAbsent(ctx, j.Prefix+filepath.ToSlash(path)) {
-						_ = j.root.Remove(path)
-					}
+					j.removeLeftover(ctx, path)
 					return nil
 				})
 			}
 		}
 	}
 	_ = workers.Wait() // A worker returns no error.
+}
+
+// removeLeftover keeps a file with a temporary name that is that of a document, or that a download still has.
+func (j *exporter) removeLeftover(ctx context.Context, path string) {
+	if _, isDocument := j.temporaryNamedDocuments.Load(path); !isDocument && j.isKnownAbsent(ctx, j.Prefix+filepath.ToSlash(path)) {
+		removeUnlockedFile(j.root, path)
+	}
 }
 
 // isKnownAbsent reports whether the archive confirms that it has no document of a name. The file of one may be its last copy.

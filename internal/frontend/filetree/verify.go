@@ -127,6 +127,7 @@ func (j *verifier) addListedDocument(info client.Info) {
 // findAbsentFiles reports each file and empty directory that no listed document accounts for.
 func (j *verifier) findAbsentFiles(ctx context.Context) error {
 	walk := walker{root: j.Directory, skipsLinks: j.SkipLinks, tracker: j.tracker}
+	walk.isDocument = func(relative string) bool { return j.listed[j.archive.GetObjectID(j.Prefix+relative)] }
 	walk.onEntry = func(entry treeEntry) error {
 		name, err := j.spellings.claimName(entry.Path)
 		if unmatched, isFound := j.unmatched.LoadAndDelete(name); isFound {

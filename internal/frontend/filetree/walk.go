@@ -29,8 +29,12 @@ func isDirectoryName(name string) bool { return name == "" || strings.HasSuffix(
 
 // walker visits the entries below root, and follows no symbolic link below it. Its memory holds one attribute file for each level.
 type walker struct {
-	root       string
-	onEntry    func(treeEntry) error // An error ends the walk.
+	root    string
+	onEntry func(treeEntry) error // An error ends the walk.
+	// onDirectory, if not nil, precedes the entries of a directory. An error ends the walk.
+	onDirectory func(relative string) error
+	// isDocument reports whether a file is visited although custody reserves its name.
+	isDocument func(relative string) bool
 	skipsLinks bool
 	tracker    *Tracker // Receives every entry that is neither a regular file nor a readable directory.
 }
@@ -44,17 +48,22 @@ func (w *walker) recordFailure(ctx context.Context, outcome Outcome, relative st
 	w.tracker.recordFailure(ctx, outcome, w.getLocalPath(relative), err)
 }
 
-func (w *walker) walkTree(ctx context.Context) error { return w.walkDirectory(ctx, treeEntry{}) }
+func (w *walker) walkTree(ctx context.Context) error { return w.walkDirectory(ctx, treeEntry{}, nil) }
 
-// walkDirectory visits the entries of a directory, and then the directory.
-func (w *walker) walkDirectory(ctx context.Context, directory treeEntry) error {
+// walkDirectory visits the entries of a directory, and then the directory. inherited has the lines for them from further up.
+func (w *walker) walkDirectory(ctx context.Context, directory treeEntry, inherited attributeEntries) error {
+	if w.onDirectory != nil {
+		if err := w.onDirectory(directory.Path); err != nil {
+			return err
+		}
+	}
 	opened, err := os.Open(w.getLocalPath(directory.Path))
 	if err != nil {
 		w.recordFailure(ctx, OutcomeFailed, directory.Path, err)
 		return nil
 	}
 	defer opened.Close()
-	attributes := w.loadAttributes(directory.Path)
+	attributes := w.loadAttributes(directory.Path, inherited)
 	directory.IsImplied = directory.Path == ""
 	if directory.Path == "" {
 		directory.Attributes = attributes.takeEntry(rootEntryName)
@@ -63,7 +72,12 @@ func (w *walker) walkDirectory(ctx context.Context, directory treeEntry) error {
 		var entries []os.DirEntry
 		entries, err = opened.ReadDir(directoryPageSize)
 		for _, entry := range entries {
-			if entry.Name() == AttributeFileName && attributes.err == nil {
+			if entry.Name() == AttributeFileName && attributes.err == nil && !w.isDocument(directory.Path+AttributeFileName) {
+				continue
+			}
+			if entry.Type().IsRegular() && temporaryNamePattern.MatchString(entry.Name()) && !w.isDocument(directory.Path+entry.Name()) {
+				w.tracker.reportWarning("%s is skipped, because it has the name of an unfinished download of custody: delete it, or rename it",
+					w.getLocalPath(directory.Path+entry.Name()))
 				continue
 			}
 			directory.IsImplied = directory.IsImplied || entry.IsDir() || entry.Type().IsRegular()
@@ -76,9 +90,9 @@ func (w *walker) walkDirectory(ctx context.Context, directory treeEntry) error {
 		w.recordFailure(ctx, OutcomeFailed, directory.Path, err)
 		return ctx.Err()
 	}
-	if unusedNames := slices.Sorted(maps.Keys(attributes.entries)); len(unusedNames) > 0 {
-		w.tracker.reportWarning("%s names %d files that its directory lacks, such as %q: a renamed file keeps its content type and metadata only if you correct its line",
-			w.getLocalPath(directory.Path+AttributeFileName), len(unusedNames), unusedNames[0])
+	if unusedNames := attributes.listUnusedNames(); len(unusedNames) > 0 {
+		w.tracker.reportWarning("%s names %d files that %s lacks, such as %q: a renamed file keeps its content type and metadata only if you correct its line",
+			AttributeFileName, len(unusedNames), w.getLocalPath(directory.Path), unusedNames[0])
 	}
 	directory.IsImplied = directory.IsImplied && directory.Attributes.isEmpty()
 	return w.onEntry(directory)
@@ -88,7 +102,8 @@ func (w *walker) visitEntry(ctx context.Context, parent string, entry os.DirEntr
 	relative, mode := parent+entry.Name(), entry.Type()
 	switch {
 	case mode.IsDir() && entry.Name() != AttributeFileName:
-		return w.walkDirectory(ctx, treeEntry{Path: relative + "/", Attributes: attributes.takeEntry(entry.Name() + "/")})
+		own, nested := attributes.takeEntries(entry.Name() + "/")
+		return w.walkDirectory(ctx, treeEntry{Path: relative + "/", Attributes: own}, nested)
 	case attributes.err != nil: // The file would be stored without its attributes, and a repeated import would find a conflict.
 		w.recordFailure(ctx, OutcomeFailed, relative, attributes.err)
 	case mode.IsRegular():
@@ -106,27 +121,68 @@ func (w *walker) visitEntry(ctx context.Context, parent string, entry os.DirEntr
 
 // directoryAttributes has the lines of an attribute file that no visited entry has taken.
 type directoryAttributes struct {
-	entries   attributeEntries
+	entries attributeEntries
+	// nested has the lines whose name is a path, as in the attribute file of a bag: by their first directory, and relative to it.
+	nested    map[string]attributeEntries
 	spellings *spellingIndex
 	err       error
 }
 
-func (w *walker) loadAttributes(directory string) *directoryAttributes {
-	attributes := &directoryAttributes{spellings: newSpellingIndex(w.getLocalPath(directory), "")}
-	attributes.entries, attributes.err = readAttributeFile(w.getLocalPath(directory + AttributeFileName))
-	for name := range attributes.entries {
-		attributes.spellings.addName(name)
+// loadAttributes prefers an inherited line, because an export cannot update an attribute file that is part of a bag's payload.
+func (w *walker) loadAttributes(directory string, inherited attributeEntries) *directoryAttributes {
+	attributes := &directoryAttributes{entries: attributeEntries{}, nested: map[string]attributeEntries{}, spellings: newSpellingIndex(w.getLocalPath(directory), "")}
+	lines, err := readAttributeFile(w.getLocalPath(directory + AttributeFileName))
+	if err != nil && !w.isDocument(directory+AttributeFileName) { // A document may have any contents.
+		attributes.err = err
+	}
+	for _, source := range []attributeEntries{lines, inherited} {
+		for name, entry := range source {
+			attributes.addEntry(name, entry)
+		}
 	}
 	return attributes
 }
 
+func (a *directoryAttributes) addEntry(name string, entry attributeEntry) {
+	first, rest, _ := strings.Cut(name, "/")
+	if rest == "" {
+		a.entries[name] = entry
+	} else {
+		if name = first + "/"; a.nested[name] == nil {
+			a.nested[name] = attributeEntries{}
+		}
+		a.nested[name][rest] = entry
+	}
+	if !a.spellings.containsName(name) {
+		a.spellings.addName(name)
+	}
+}
+
 // takeEntry returns an empty entry if name has none.
 func (a *directoryAttributes) takeEntry(name string) attributeEntry {
-	if len(a.entries) == 0 {
-		return attributeEntry{}
+	entry, _ := a.takeEntries(name)
+	return entry
+}
+
+// takeEntries is takeEntry, and also returns the lines for the entries below name.
+func (a *directoryAttributes) takeEntries(name string) (entry attributeEntry, nested attributeEntries) {
+	if len(a.entries)+len(a.nested) == 0 {
+		return attributeEntry{}, nil
 	}
 	name, _ = a.spellings.claimName(name) // Ambiguous lines stay unused, which walkDirectory reports.
-	entry := a.entries[name]
+	entry, nested = a.entries[name], a.nested[name]
 	delete(a.entries, name)
-	return entry
+	delete(a.nested, name)
+	return entry, nested
+}
+
+func (a *directoryAttributes) listUnusedNames() []string {
+	names := slices.Collect(maps.Keys(a.entries))
+	for directory, entries := range a.nested {
+		for name := range entries {
+			names = append(names, directory+name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }

@@ -2,8 +2,10 @@ package fixity
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -12,8 +14,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/unicode"
 
 	"custody/internal/access/evidence"
 	"custody/internal/access/identity"
@@ -48,6 +55,14 @@ func TestLinesOfEachToolFindTheirFile(t *testing.T) {
 		{"SUMS", sampleDigest + "  50%25", "50%25"},
 		{"manifest-sha256.txt", sampleDigest + "\t\t50%25", "50%"},
 		{"manifest-sha256.txt", sampleDigest + "   a%0Ab", "a\nb"},
+		{"manifest-sha256.txt", sampleDigest + " *star", "*star"},
+		{"manifest-box7.txt", sampleDigest + "  50%25", "50%25"},
+		{"SUMS", sampleDigest + "  Icon\r\n" + fmt.Sprintf("%032d  a", 0), "Icon\r"},
+		{"SUMS", sampleDigest + "  x\ry", "x\ry"},
+		{"SUMS", sampleDigest + "  x\r\n" + fmt.Sprintf("%032d  a", 0), "x"},
+		{"SUMS", sampleDigest + "   ", " "},
+		{"SUMS", sampleDigest + " Uletter", "letter"},
+		{"SUMS", fmt.Sprintf("SHA512/256 (x) = %x", sha512.Sum512_256([]byte("sample"))), "x"},
 	} {
 		manifest := testassert.RequireValue(parseManifest(t, test.manifestName, test.line+"\n"))
 		matched, _ := manifest.MatchPaths(slices.Compact([]string{test.expected, "a", "50%", "50%25"}))
@@ -57,6 +72,48 @@ func TestLinesOfEachToolFindTheirFile(t *testing.T) {
 		}
 		fmt.Fprint(checker, "sample")
 		testassert.RequireNoError(t, checker.CheckDigests())
+	}
+}
+
+func TestZeroTerminatedListHasNoEscapes(t *testing.T) {
+	manifest := testassert.RequireValue(parseManifest(t, "SUMS", sampleDigest+"  a\nb\x00"+sampleDigest+"  c\\n\x00"))
+	if matched, absent := manifest.MatchPaths([]string{"a\nb", `c\n`}); len(matched) != 2 || len(absent) > 0 {
+		t.Errorf("the list matches %v and lacks %v, expected both files", matched, absent)
+	}
+}
+
+func TestValidBagsOfEachVersionAndEncodingPass(t *testing.T) {
+	otherDigest := fmt.Sprintf("%x", sha256.Sum256([]byte("other")))
+	for _, test := range []struct {
+		version, charset         string
+		encoder                  encoding.Encoding
+		sampleName, sampleListed string
+		otherName, otherListed   string
+	}{
+		{"0.97", "ISO-8859-1", charmap.ISO8859_1, "café", "café", "b", "b"},
+		{"1.0", "windows-1251", charmap.Windows1251, "письмо", "письмо", "b", "b"},
+		{"1.0", "UTF-16", unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM), "café", "café", "b", "b"},
+		{"1.0", "UTF-16LE", unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM), "café", "café", "b", "b"},
+		{"1.0", "UTF8", encoding.Nop, "café", "café", "b", "b"},
+		{"0.97", "UTF-8", encoding.Nop, "a%2520b", "a%2520b", "a%20b", "a%20b"},
+		{"0.97", "UTF-8", encoding.Nop, "5%25\n", "5%25%0A", "a%0Ab", "a%0Ab"},
+		{"1.0", "UTF-8", encoding.Nop, "a%2520b", "a%252520b", "a%20b", "a%2520b"},
+	} {
+		encodeText := func(text string) string { return testassert.RequireValue(test.encoder.NewEncoder().String(text)) }
+		for oxum, expectedCount := range map[string]int{"11.2": 0, "11.3": 1} {
+			directory := writeFiles(t, map[string]string{
+				"bagit.txt":           "BagIt-Version: " + test.version + "\rTag-File-Character-Encoding: " + test.charset + "\r",
+				"bag-info.txt":        encodeText("Payload-Oxum: " + oxum + "\n"),
+				"manifest-sha256.txt": encodeText(sampleDigest + "  data/" + test.sampleListed + "\r" + otherDigest + " data/" + test.otherListed + "\n"),
+
+				"data/" + test.sampleName: "sample", "data/" + test.otherName: "other",
+			})
+			var problemCount atomic.Int64
+			tree := testassert.RequireValue(ListTree(t.Context(), directory, func(string, error) { problemCount.Add(1) }))
+			if err := cmp.Or(tree.AddBagManifests("", t.Errorf), tree.CheckContents(t.Context())); err != nil || problemCount.Load() != int64(expectedCount) {
+				t.Errorf("the bag %+v with Payload-Oxum %s has the error %v and %d problems, expected %d", test, oxum, err, problemCount.Load(), expectedCount)
+			}
+		}
 	}
 }
 

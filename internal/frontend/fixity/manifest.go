@@ -11,10 +11,7 @@ import (
 	"io"
 	"os"
 
-	"golang.org/x/text/transform"
 	"golang.org/x/text/unicode/norm"
-
-	"custody/internal/base/textfile"
 )
 
 // maxManifestSize, in bytes, allows about 2 million attested documents.
@@ -49,18 +46,22 @@ func ReadManifest(path string) (*Manifest, error) {
 }
 
 func readManifest(path string) (*Manifest, error) {
+	dialect, err := findDialect(path)
+	if err != nil {
+		return nil, err
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	manifest, decoded := &Manifest{Path: path}, bufio.NewReader(transform.NewReader(file, textfile.NewDecoder()))
+	manifest, decoded := &Manifest{Path: path}, bufio.NewReader(dialect.decodeTagFile(file))
 	if start, _ := decoded.Peek(decoded.Size()); bytes.HasPrefix(bytes.TrimSpace(start), []byte("{")) {
 		if err = manifest.parseAttestation(io.LimitReader(decoded, maxManifestSize)); err != nil {
 			err = fmt.Errorf("it is not an unchanged file of 'custody attest': %w", err)
 		}
 	} else {
-		err = manifest.parseChecksums(decoded)
+		err = manifest.parseChecksums(decoded, dialect)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
