@@ -45,16 +45,16 @@ func (k *CopyChecker) checkStripes(checked []*Record) {
 
 func (c *Client) mayAwaitShards() bool { return c.UsesParity() && !c.IsWriteOnly() }
 
-// isAwaitingShards reports whether only holders that the group knows to be absent keep an object from being decoded.
+// isAwaitingShards reports whether enrolled peers may still have enough shards of an object, whether or not the group knows that they are absent.
 func (c *Client) isAwaitingShards(ctx context.Context, object target) bool {
 	if !c.mayAwaitShards() {
 		return false
 	}
 	answer, err := callGroup[*protocol.ObjectStripes](ctx, c, object.group, &protocol.GetStripes{Object: object.id}, c.options.Timeout)
-	return err == nil && answer.MayBecomeDecodable && !slices.ContainsFunc(answer.Stripes, func(stripe protocol.StripeLayout) bool {
-		check := newStripeCheck(&Record{Info: Info{ObjectID: object.id}}, stripe, false)
-		return len(check.shards) == check.neededCount
-	})
+	if err != nil { // Without an answer the document must not count as lost.
+		return GetCode(err) != CodeNotFound
+	}
+	return answer.MayBecomeDecodable
 }
 
 // probeAliases reads one byte of the column of each shard outside the profile's scope, whose copy it cannot name.

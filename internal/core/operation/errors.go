@@ -13,6 +13,9 @@ var ErrVersionReplaced = errors.New("it was overwritten or deleted during the re
 // ErrUndecodable is a cause of the failure of a read that has tried to decode. The code is that of the holder's failure.
 var ErrUndecodable = errors.New("parity cannot supply it")
 
+// ErrWrongParity is the ErrUndecodable of shards that have arrived, and decode to wrong bytes.
+var ErrWrongParity = fmt.Errorf("%w", ErrUndecodable)
+
 // ErrKeyRotated is the refusal of a store that has used an earlier key generation than its collection accepts.
 var ErrKeyRotated = protocol.NewError(protocol.CodeSuperseded, "the key of the collection was rotated, so the document is unchanged: "+
 	"store it again, and if that fails too, ask the administrator to run 'custody renew PROFILE'")

@@ -202,9 +202,13 @@ func (r *Read) handleDecoderResult(decoding *Decoding, err error) {
 func (r *Read) reportFailures() {
 	if r.decoderErr == nil {
 		r.finishOpen(nil, r.holderErr)
-	} else {
-		r.finishOpen(nil, fmt.Errorf("%w; %w: %v", r.holderErr, ErrUndecodable, r.decoderErr)) //nolint:errorlint // Only holderErr may supply a code.
+		return
 	}
+	cause := ErrUndecodable
+	if protocol.GetCode(r.decoderErr) == protocol.CodeCorrupt {
+		cause = ErrWrongParity
+	}
+	r.finishOpen(nil, fmt.Errorf("%w; %w: %v", r.holderErr, cause, r.decoderErr)) //nolint:errorlint // Only holderErr may supply a code.
 }
 
 func (r *Read) finishOpen(header *protocol.ReadHeader, err error) {
