@@ -145,10 +145,11 @@ func TestFrequentlyOverwrittenDocumentStarvesNoOther(t *testing.T) {
 		for slices.ContainsFunc(c.objects[1:], func(id protocol.ObjectID) bool { return !c.isProtected(id) }) {
 			c.assertTrue(c.GetNow()-startedAt < 15*time.Second, "the other documents are unprotected after %s", c.GetNow()-startedAt)
 			c.awaitProtection(c.objects...)
+			c.RunFor(300 * time.Millisecond)
 			if c.oracle.groups[0].ledger.GetRecords().FindObject(c.objects[0]).Stripe != 0 {
 				c.assertResult(c.storeFirstObject(), resultOK)
+				deliverCommits()
 			}
-			deliverCommits()
 		}
 	})
 }
