@@ -74,6 +74,8 @@ type viewer struct {
 	responsive  []Contact // The last peers that sent a view, connected ones first.
 	dialCounts  map[protocol.PeerID]int
 	gatherers   map[protocol.PeerID]bool // The connected peers whose last view had IsGatherer.
+	// hasConnectedSettings means that the table's settings are those of a connected peer.
+	hasConnectedSettings bool
 	// tableOffset selects the candidates from the table. It changes at its expiry, and after a failed comparison.
 	tableOffset          int
 	tableOffsetExpiresAt reactor.Instant
@@ -371,6 +373,17 @@ func (v *viewer) mergeView(view peerView) {
 	for _, route := range view.Routes {
 		v.table.Routes.MergeGroupConfig(route)
 	}
-	v.table.Orders.SetSettings(directory.GetViewSettings(view.View))
+	v.mergeSettings(view.View)
 	v.table.Orders.MergeCollections(view.Collections, view.KeyGrants)
+}
+
+// mergeSettings ignores a view that may predate the known settings. An upgrade is never undone, so a view
+// without HasParityFormat is that of a peer that has missed it, or whose release lacks the settings of parity.
+func (v *viewer) mergeSettings(view *protocol.View) {
+	hasParityFormat := v.table.Orders.GetSettings().HasParityFormat
+	isCurrent := view.IsConnected || !v.hasConnectedSettings
+	if view.HasParityFormat && (isCurrent || !hasParityFormat) || isCurrent && !hasParityFormat {
+		v.hasConnectedSettings = view.IsConnected
+		v.table.Orders.SetSettings(directory.GetViewSettings(view))
+	}
 }

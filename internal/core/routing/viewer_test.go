@@ -212,3 +212,24 @@ func TestComparisonOfManyRoutesFitsASlowUplink(t *testing.T) {
 		t.Errorf("%d requests of one comparison occupy the uplink for %s, expected %d within %s", f.routeRequestCount, duration, contactCount, replyTimeout)
 	}
 }
+
+func TestOutdatedViewDoesNotReplaceTheSettings(t *testing.T) {
+	f := newClientFixture()
+	for _, step := range []struct {
+		description string
+		view        protocol.View
+		usesParity  bool
+	}{
+		{"a peer that is late for the upgrade", protocol.View{IsConnected: true}, false},
+		{"an upgraded peer without a lease", protocol.View{HasParityFormat: true}, true},
+		{"the late peer again", protocol.View{IsConnected: true}, true},
+		{"a connected peer", protocol.View{IsConnected: true, HasParityFormat: true}, true},
+		{"a cut-off peer that has missed parity=on", protocol.View{HasParityFormat: true, IsParityOff: true}, true},
+		{"a connected peer after parity=off", protocol.View{IsConnected: true, HasParityFormat: true, IsParityOff: true}, false},
+	} {
+		f.viewer.mergeView(peerView{Contact{ID: 1}, &step.view})
+		if actual := f.table.Orders.GetSettings().UsesParity(); actual != step.usesParity {
+			t.Errorf("after the view of %s, UsesParity is %t, expected %t", step.description, actual, step.usesParity)
+		}
+	}
+}
