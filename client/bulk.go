@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +17,7 @@ import (
 const (
 	// maxBulkPendingSize is the size in bytes of unsent documents above which the largest batch is sent.
 	maxBulkPendingSize = 64 << 20
-	// maxBulkSize bounds the bytes of the documents that are being encrypted, are unsent, or await their callback.
+	// maxBulkSize bounds the bytes of the documents that are being encrypted, are unsent, or await their parity or their callback.
 	maxBulkSize = 128 << 20
 	// maxDocumentWeight is the most that one document counts, so that it fits beside the unsent ones.
 	maxDocumentWeight = maxBulkSize - maxBulkPendingSize
@@ -36,14 +38,25 @@ type BulkWriter struct {
 	transfers sync.WaitGroup
 	// usesParity is fixed for the life of the writer.
 	usesParity bool
+	// skipsProtection makes a callback report the commit.
+	skipsProtection bool
 
 	mutex       sync.Mutex
 	pending     map[operation.BatchKey]*bulkBatch
 	pendingSize int64
+	active      map[GroupID]*activeGroup
+}
+
+// activeGroup has batches that were taken and have not ended. A wait for protection closes
+// the stripes, which need members of several classes, so it begins only after the last of them.
+type activeGroup struct {
+	batchCount int
+	ended      []bulkWrite
 }
 
 type bulkBatch struct {
 	operation.Batch
+	group  GroupID
 	writes []bulkWrite
 }
 
@@ -60,14 +73,23 @@ func (b *bulkBatch) getSize() int64 { return b.GetByteCount() + int64(len(b.writ
 func (c *Client) NewBulkWriter(ctx context.Context) *BulkWriter {
 	return &BulkWriter{
 		client: c, ctx: ctx, capacity: semaphore.NewWeighted(maxBulkSize), window: newTransferWindow(minWindowSize, minQueuedDuration),
-		usesParity: c.UsesParity(), pending: map[operation.BatchKey]*bulkBatch{},
+		usesParity: c.UsesParity(), pending: map[operation.BatchKey]*bulkBatch{}, active: map[GroupID]*activeGroup{},
 	}
+}
+
+// NewUnconfirmedBulkWriter returns a BulkWriter whose callbacks report a version that has only one copy. It serves
+// the commands of this module that read their originals again: they pass each version to a ProtectionWaiter after the last store.
+func (c *Client) NewUnconfirmedBulkWriter(ctx context.Context) *BulkWriter {
+	writer := c.NewBulkWriter(ctx)
+	writer.skipsProtection = true
+	return writer
 }
 
 // Put reads and encrypts body before it returns, and blocks while the writer is full.
 // done runs exactly once with the result that Client.Put would return, possibly on another
 // goroutine, and must not call the BulkWriter. If a name is put twice before Flush, either may win.
 func (b *BulkWriter) Put(name string, body io.Reader, options PutOptions, done func(Info, error)) {
+	options.skipsProtection = b.skipsProtection
 	object, weight, err := b.sealDocument(name, body, &options)
 	if err != nil {
 		done(Info{}, wrapError("put", name, err))
@@ -142,13 +164,8 @@ func (b *BulkWriter) FlushGroup(group GroupID) {
 
 // flushBatches selects among the pending keys, so that it cannot overlook one that it does not expect.
 func (b *BulkWriter) flushBatches(isSelected func(operation.BatchKey) bool) {
-	var ready []*bulkBatch
 	b.mutex.Lock()
-	for key := range b.pending {
-		if isSelected(key) {
-			ready = append(ready, b.takeBatch(key))
-		}
-	}
+	ready := b.takeBatches(isSelected)
 	b.mutex.Unlock()
 	for _, batch := range ready {
 		b.startTransfer(batch)
@@ -169,20 +186,20 @@ func (b *BulkWriter) addWrite(added bulkWrite) (ready []*bulkBatch) {
 	key := operation.NewBatchKey(added.object.id, b.client.groupCount, b.usesParity)
 	current := b.pending[key]
 	if current != nil && !current.TryAdd(added.state) {
-		ready, current = append(ready, b.takeBatch(key)), nil
+		ready, current = b.takeStripeBatches(key), nil
 	}
 	if current == nil {
-		current = &bulkBatch{}
+		current = &bulkBatch{group: key.Group}
 		current.TryAdd(added.state)
 		b.pending[key] = current
 	}
 	current.writes = append(current.writes, added)
 	b.pendingSize += added.object.item.Size + writeOverhead
 	if current.IsFull() {
-		ready = append(ready, b.takeBatch(key))
+		ready = append(ready, b.takeStripeBatches(key)...)
 	}
 	for b.pendingSize > maxBulkPendingSize {
-		ready = append(ready, b.takeBatch(b.findLargestBatch()))
+		ready = append(ready, b.takeStripeBatches(b.findLargestBatch())...)
 	}
 	return ready
 }
@@ -197,13 +214,34 @@ func (b *BulkWriter) findLargestBatch() (largest operation.BatchKey) {
 	return largest
 }
 
-// takeBatch removes the pending batch of a key. It returns nil if there is none.
+// takeStripeBatches removes the pending batch of key and, if a wait for protection follows it, those that can share its stripes.
+func (b *BulkWriter) takeStripeBatches(key operation.BatchKey) []*bulkBatch {
+	if !b.awaitsParity() {
+		return []*bulkBatch{b.takeBatch(key)}
+	}
+	return b.takeBatches(func(other operation.BatchKey) bool { return other.Group == key.Group })
+}
+
+func (b *BulkWriter) awaitsParity() bool { return b.usesParity && !b.skipsProtection }
+
+func (b *BulkWriter) takeBatches(isSelected func(operation.BatchKey) bool) (taken []*bulkBatch) {
+	for key := range b.pending {
+		if isSelected(key) {
+			taken = append(taken, b.takeBatch(key))
+		}
+	}
+	return taken
+}
+
+// takeBatch removes the pending batch of a key. The caller must pass it to startTransfer.
 func (b *BulkWriter) takeBatch(key operation.BatchKey) *bulkBatch {
 	taken := b.pending[key]
-	if taken != nil {
-		delete(b.pending, key)
-		b.pendingSize -= taken.getSize()
+	delete(b.pending, key)
+	b.pendingSize -= taken.getSize()
+	if b.active[key.Group] == nil {
+		b.active[key.Group] = &activeGroup{}
 	}
+	b.active[key.Group].batchCount++
 	return taken
 }
 
@@ -240,14 +278,54 @@ func (b *BulkWriter) signBatch(ready *bulkBatch) {
 	}
 }
 
-// reportResults releases the capacity last, because the batch references every document until then.
+// endBatch returns the writes whose results are due.
+func (b *BulkWriter) endBatch(ended *bulkBatch) (due []bulkWrite) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	group := b.active[ended.group]
+	group.batchCount, group.ended = group.batchCount-1, append(group.ended, ended.writes...)
+	if group.batchCount == 0 {
+		delete(b.active, ended.group)
+	}
+	if group.batchCount == 0 || !b.awaitsParity() {
+		due, group.ended = group.ended, nil
+	}
+	return due
+}
+
+// reportResults releases the capacity last, because the batches reference every document until then.
 func (b *BulkWriter) reportResults(ended *bulkBatch) {
-	var weight int64
 	for _, w := range ended.writes {
-		info, err := w.waitForResult(b.ctx)
-		w.object.releaseObject(info, err)
-		w.done(info, wrapError("put", w.object.name, err))
+		_, w.err = w.waitForResult(b.ctx)
+	}
+	due := b.endBatch(ended)
+	if !b.skipsProtection {
+		b.confirmWrites(due)
+	}
+	var weight int64
+	for _, w := range due {
+		if w.err != nil && !errors.Is(w.err, ErrUnconfirmed) {
+			w.info = Info{}
+		}
+		w.object.releaseObject(w.info, w.err)
+		w.done(w.info, wrapError("put", w.object.name, w.err))
 		weight += w.weight
 	}
 	b.capacity.Release(weight)
+}
+
+// confirmWrites updates the result of each write that was applied.
+func (b *BulkWriter) confirmWrites(writes []bulkWrite) {
+	writes = slices.DeleteFunc(slices.Clone(writes), func(w bulkWrite) bool { return w.err != nil })
+	versions := make([]*committedVersion, len(writes))
+	for index, w := range writes {
+		versions[index] = &committedVersion{info: w.info}
+		if !w.info.Link.IsManifest() {
+			versions[index].restoreVersion = b.client.newObjectRestorer(b.ctx, w.object)
+		}
+	}
+	b.client.protectVersions(b.ctx, versions)
+	for index, w := range writes {
+		w.info, w.err = versions[index].info, newUnconfirmedError(versions[index].info.Version, versions[index].err)
+	}
 }

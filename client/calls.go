@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"custody/internal/base/concurrency"
 	"custody/internal/network/fanout"
 	"custody/internal/network/session"
 	"custody/internal/network/stream"
@@ -30,6 +31,24 @@ func callGroupInTurn[Reply protocol.Message](
 	call := fanout.Call{Target: fmt.Sprint("group ", group), Queue: queue, ReplyTimeout: timeout, StallTimeout: timeout}
 	return session.RunPacedCall(ctx, c.session, call, func(ctx context.Context) (Reply, error) {
 		return session.CallGroup[Reply](ctx, c.session, group, body)
+	})
+}
+
+// callLeader sends an idempotent request to the peer that leads a group. probe is a query whose reply reveals that peer.
+func callLeader[Reply protocol.Message](ctx context.Context, c *Client, group GroupID, request, probe protocol.Message) (Reply, error) {
+	call := fanout.Call{Target: fmt.Sprint("the leader of group ", group), ReplyTimeout: c.options.Timeout, StallTimeout: c.options.Timeout}
+	return session.RunPacedCall(ctx, c.session, call, func(ctx context.Context) (reply Reply, err error) {
+		for {
+			if leader := c.session.GetLeader(group); leader != 0 { // It is unknown if the group has answered a gatherer.
+				if reply, err = callResponsivePeer[Reply](ctx, c, leader, ObjectID{}, request); err == nil || concurrency.SleepFor(ctx, checkRetryDelay) != nil {
+					return reply, err
+				}
+			}
+			_, err = session.CallGroup[protocol.Message](ctx, c.session, group, probe)
+			if code := GetCode(err); code != CodeOK && code != CodeNotFound && code != CodeUnrecovered {
+				return reply, err
+			}
+		}
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -32,6 +33,8 @@ const (
 // ErrNotFinalized is the case of ErrRefused in which the archive cannot store chunks yet.
 var ErrNotFinalized = errors.New("the administrator must run 'custody upgrade finalize'")
 
+var errChunksLost = errors.New("store it again, which from a file sends only those chunks")
+
 // chunkedUpload stores the chunks of one version of a large document. Its methods are safe for concurrent use.
 type chunkedUpload struct {
 	client      *Client
@@ -42,6 +45,8 @@ type chunkedUpload struct {
 	storedCount atomic.Int64
 	// generation is that of every chunk. The group refuses a manifest of earlier ones, so a rotation ends the upload.
 	generation KeyGeneration
+	// skipsProtection lets the manifest publish chunks that parity does not protect yet.
+	skipsProtection bool
 
 	mutex sync.Mutex
 	// resumed has the intact chunks of an earlier attempt that this one has not used yet. Each key has Index 0.
@@ -50,10 +55,13 @@ type chunkedUpload struct {
 
 // openUpload requires a later call of closeUpload.
 func (c *Client) openUpload(ctx context.Context, document target, options *PutOptions) (*chunkedUpload, error) {
-	if !c.getSettings().HasParityFormat { // The witnesses may not know the command.
+	switch settings, err := c.fetchSettings(ctx, document.id); {
+	case err != nil:
+		return nil, addContextError(ctx, err)
+	case !settings.HasParityFormat: // The witnesses may not know the command.
 		return nil, newNotFinalizedError()
 	}
-	u := &chunkedUpload{client: c, document: document}
+	u := &chunkedUpload{client: c, document: document, skipsProtection: options.skipsProtection}
 	u.command = protocol.OpenUpload{Object: document.id, IdleTimeout: cmp.Or(options.UploadTimeout, defaultUploadTimeout)}
 	if options.ResumeKey != "" {
 		digest := sha256.Sum256(c.keys.SelectByID(document.id).SealName(options.ResumeKey))
@@ -258,11 +266,42 @@ func (c *Client) storeChunkObject(ctx context.Context, chunk *sealedObject, onSe
 		return newCancellationError(err)
 	}
 	chunk.item.Name = nil
-	started := c.newWrite(ctx, chunk, &PutOptions{OnSent: onSent})
+	started := c.submitWrite(ctx, chunk, &PutOptions{OnSent: onSent})
 	started.acceptsIdentical = false
-	c.session.RunEvent(func() { c.operations.SubmitWrite(started.state) })
 	_, err := started.waitForResult(ctx)
 	return err
+}
+
+// protectChunks precedes the manifest, so that a failure leaves the previous version, and a depositor can repeat the store.
+// It follows the last chunk, because a stripe of one chunk costs 11 times its size.
+func (u *chunkedUpload) protectChunks(ctx context.Context, indexes []protocol.ChunkIndex) error {
+	c := u.client
+	listed, _, err := c.listChunks(ctx, u.command.Upload)
+	if err != nil {
+		return addContextError(ctx, err)
+	}
+	var chunks []*committedVersion
+	for index := range listed {
+		if label := listed[index].Label; containsChunk(indexes, label.Object) {
+			chunks = append(chunks, &committedVersion{info: Info{ObjectID: label.Object, Version: label.Version, Attributes: Attributes{Size: label.Size}}})
+		}
+	}
+	c.protectVersions(ctx, chunks)
+	for _, chunk := range chunks {
+		switch {
+		case errors.Is(chunk.err, errStranded):
+			return classifyError(CodeHolderUnreachable, errChunksLost, "the holder of a new chunk has failed before parity protected it, so the document is unchanged")
+		case chunk.err != nil:
+			return fmt.Errorf("the new chunks are unprotected, so the document is unchanged: %w", chunk.err)
+		}
+	}
+	return nil
+}
+
+// containsChunk requires sorted indexes.
+func containsChunk(indexes []protocol.ChunkIndex, chunk ObjectID) bool {
+	_, isFound := slices.BinarySearch(indexes, chunk.GetChunkIndex())
+	return isFound
 }
 
 // confirmChunks fails unless parity protects each of the sorted indexes, or its holder confirms it within Options.Timeout.
@@ -276,7 +315,7 @@ func (u *chunkedUpload) confirmChunks(ctx context.Context, indexes []protocol.Ch
 		}
 		var chunks []*Record
 		for index := range listed {
-			if _, isUsed := slices.BinarySearch(indexes, listed[index].Label.Object.GetChunkIndex()); isUsed && !listed[index].IsProtected {
+			if containsChunk(indexes, listed[index].Label.Object) && !listed[index].IsProtected {
 				chunks = append(chunks, new(c.describeCustody(u.document.name, &listed[index])))
 			}
 		}
@@ -286,8 +325,8 @@ func (u *chunkedUpload) confirmChunks(ctx context.Context, indexes []protocol.Ch
 			return addContextError(ctx, err)
 		}
 		if time.Now().After(deadline) || slices.ContainsFunc(chunks, func(chunk *Record) bool { return IsLoss(chunk.Damage) }) {
-			return protocol.NewError(CodeHolderUnreachable, "the holders of %d new chunks, such as %s, have failed during the upload, so the document is unchanged: "+
-				"store it again, which from a file sends only those chunks", len(chunks), chunks[0].Holder)
+			return classifyError(CodeHolderUnreachable, errChunksLost,
+				"the holders of %d new chunks, such as %s, have failed during the upload, so the document is unchanged", len(chunks), chunks[0].Holder)
 		}
 		indexes = nil
 		for _, chunk := range chunks {
@@ -304,6 +343,11 @@ func (u *chunkedUpload) sealManifest(ctx context.Context, object *sealedObject, 
 		object.item.Chunks = append(object.item.Chunks, entry.Index)
 	}
 	slices.Sort(object.item.Chunks)
+	if !u.skipsProtection {
+		if err := u.protectChunks(ctx, object.item.Chunks); err != nil {
+			return nil, err
+		}
+	}
 	if err := u.confirmChunks(ctx, object.item.Chunks); err != nil {
 		return nil, err
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	"custody/internal/access/evidence"
@@ -30,7 +32,8 @@ type Options struct {
 	Timeout time.Duration
 	// SpoolDirectory holds the encrypted temporary files of large stores. The default is os.TempDir().
 	SpoolDirectory string
-	// ReportWarning, if not nil, is told of what fails no call, such as a record that a listing omits because its name is forged. It may run concurrently.
+	// ReportWarning, if not nil, is told of what fails no call, such as a record that a listing omits because its name is forged,
+	// and once of an archive that protects no write (ErrNoParity). It may run concurrently.
 	ReportWarning func(message string)
 	// GetPassphrase is called by Open if the profile has a passphrase.
 	GetPassphrase func() (string, error)
@@ -51,6 +54,10 @@ type Client struct {
 	readAdmission readAdmission
 	link          linkMonitor
 	windows       downloadWindows
+
+	protectionBatcher protectionBatcher
+	waivedProtection  atomic.Pointer[error]
+	connected         chan struct{} // Closed once the client has the archive's settings.
 
 	lifetime    context.Context // Ends when the client or its session is closed.
 	endLifetime context.CancelFunc
@@ -106,7 +113,7 @@ func startClient(profilePath string, options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := NewFromSession(connection, loaded.SealingKey, options)
+	c, err := newClient(connection, loaded.SealingKey, options)
 	if err != nil {
 		connection.Close()
 		return nil, classifyProfileError(err)
@@ -125,8 +132,10 @@ func (c *Client) awaitConnection(ctx context.Context) error {
 	err := c.session.VerifyProfile(ctx, c.profile)
 	if err != nil {
 		c.session.Close()
+		return err
 	}
-	return err
+	close(c.connected)
+	return nil
 }
 
 func classifyProfileError(err error) error {
@@ -139,13 +148,21 @@ func classifyProfileError(err error) error {
 // NewFromSession returns a Client that shares an open session, which Close leaves open.
 // It serves the commands of this module; other programs use Open.
 func NewFromSession(connection *session.Session, sealingKey []byte, options Options) (*Client, error) {
+	c, err := newClient(connection, sealingKey, options)
+	if err == nil {
+		close(c.connected)
+	}
+	return c, err
+}
+
+func newClient(connection *session.Session, sealingKey []byte, options Options) (*Client, error) {
 	keys, err := sealing.NewKeychain(sealingKey, connection.GetCollections())
 	if err != nil {
 		return nil, err
 	}
 	options.Timeout = min(cmp.Or(options.Timeout, DefaultTimeout), maxTimeout)
 	groupCount := connection.GetArchive().GroupCount
-	c := &Client{options: options, session: connection, keys: keys, groupCount: groupCount, readAdmission: newReadAdmission()}
+	c := &Client{options: options, session: connection, keys: keys, groupCount: groupCount, readAdmission: newReadAdmission(), connected: make(chan struct{})}
 	c.evidence = evidence.NewArchive(connection.GetIdentity().GetTrustAnchor())
 	c.link.getReceivedByteCount = func() uint64 { return connection.GetStatistics().ReceivedByteCount }
 	c.windows = newDownloadWindows(c.link.getReceivedByteCount)
@@ -170,6 +187,12 @@ func (c *Client) watchSession() {
 		case <-c.lifetime.Done():
 			return
 		}
+	}
+}
+
+func (c *Client) reportWarning(format string, arguments ...any) {
+	if c.options.ReportWarning != nil {
+		c.options.ReportWarning(fmt.Sprintf(format, arguments...))
 	}
 }
 

@@ -190,26 +190,11 @@ func (k *CopyChecker) addHolder(id PeerID, isRetired bool) {
 
 // findRetiredPeers asks the leader of a group that has just answered.
 func (k *CopyChecker) findRetiredPeers(group GroupID, peers []PeerID) ([]PeerID, error) {
-	connection, timeout := k.client.session, k.client.options.Timeout
-	call := fanout.Call{Target: fmt.Sprint("the leader of group ", group), ReplyTimeout: timeout, StallTimeout: timeout}
-	retired, err := session.RunPacedCall(k.ctx, connection, call, func(ctx context.Context) ([]PeerID, error) {
-		for {
-			if leader := connection.GetLeader(group); leader != 0 { // It is unknown if the group has answered a gatherer.
-				reply, err := callResponsivePeer[*protocol.RetiredPeers](ctx, k.client, leader, ObjectID{}, &protocol.FindRetiredPeers{Peers: peers})
-				if err == nil {
-					return reply.Peers, nil
-				}
-				if concurrency.SleepFor(ctx, checkRetryDelay) != nil {
-					return nil, err
-				}
-			}
-			if _, err := session.CallGroup[*protocol.RecordPage](ctx, connection, group, protocol.NewMajorityProbe()); err != nil {
-				return nil, err
-			}
-		}
-	})
-	k.recordLinkError(err)
-	return retired, err
+	reply, err := callLeader[*protocol.RetiredPeers](k.ctx, k.client, group, &protocol.FindRetiredPeers{Peers: peers}, protocol.NewMajorityProbe())
+	if k.recordLinkError(err); err != nil {
+		return nil, err
+	}
+	return reply.Peers, nil
 }
 
 func (k *CopyChecker) enqueueChecks(records []*Record, pending *sync.WaitGroup) {

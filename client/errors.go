@@ -53,6 +53,8 @@ var (
 	ErrInvalid = errors.New("invalid argument")
 	// ErrLocal means that this machine failed: the caller's reader, PutOptions.Finalize or a temporary file. Nothing changed.
 	ErrLocal = errors.New("local failure")
+	// ErrUnconfirmed is the case of ErrOutcomeUnknown in which a write is visible, but can still be lost with its holder. Keep the original.
+	ErrUnconfirmed = errors.New("the write is visible but not confirmed")
 	// ErrTooLarge is the case of ErrInvalid in which a document exceeds MaxDocumentSize.
 	ErrTooLarge = sealing.ErrTooLarge
 	// ErrNotModified is the case of ErrPreconditionFailed that Get returns for GetOptions.UnlessVersion.

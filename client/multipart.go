@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -97,7 +98,7 @@ func (u *Upload) ResetParts() {
 	u.appended, u.appendedSize, u.hasher = nil, 0, u.chunks.client.keys.SelectByID(u.chunks.document.id).NewContentHasher()
 }
 
-// Complete is Put for the appended parts. After an error it may be repeated.
+// Complete is Put for the appended parts. After an error it may be repeated, but after ErrUnconfirmed only with the same Token.
 func (u *Upload) Complete(ctx context.Context, options PutOptions) (Info, error) {
 	c, document := u.chunks.client, u.chunks.document
 	if len(u.appended) == 0 {
@@ -107,13 +108,13 @@ func (u *Upload) Complete(ctx context.Context, options PutOptions) (Info, error)
 		u.digest = u.hasher.Finish(&u.contents)
 		u.hasher = nil
 	}
-	info, err := c.storeObject(ctx, document.name, &options, func() (*sealedObject, error) {
-		return c.buildObject(ctx, document.name, &options, func(object *sealedObject, attributes *Attributes) (*sealing.Writer, error) {
+	info, err := c.storeObject(ctx, document.name, &options, nil, func(options *PutOptions) (*sealedObject, error) {
+		return c.buildObject(ctx, document.name, options, func(object *sealedObject, attributes *Attributes) (*sealing.Writer, error) {
 			*attributes, object.contentDigest = u.contents, u.digest
 			return u.chunks.sealManifest(ctx, object, u.appended, attributes)
 		})
 	})
-	if err == nil {
+	if err == nil || errors.Is(err, ErrUnconfirmed) {
 		u.closeOnce.Do(func() { u.chunks.closeUpload(info.Link.Upload == u.chunks.command.Upload, nil) })
 	}
 	return info, wrapError("put", document.name, err)

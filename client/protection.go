@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -10,14 +11,13 @@ import (
 	"time"
 
 	"custody/internal/base/concurrency"
-	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
 
 const (
 	// A wait asks again after a tenth of its duration so far, which then adds at most that share, and within these bounds.
 	pollIntervalRatio = 10
-	minPollInterval   = 100 * time.Millisecond
+	minPollInterval   = 10 * time.Millisecond
 	maxPollInterval   = 5 * time.Second
 	// maxPolledGroupCount bounds the requests of one wait, each of which may have 100 KB.
 	maxPolledGroupCount = 16
@@ -29,28 +29,44 @@ const (
 var (
 	// ErrUnprotectable means that the archive cannot guarantee the protection of a further document: it has too few peers, is full, is not finalized, or has parity off.
 	ErrUnprotectable = errors.New("the archive cannot guarantee protection by parity")
-	// ErrParityOff is the case of ErrUnprotectable that the administrator has chosen.
+	// ErrNoParity is every case of ErrUnprotectable but a full archive. Only such an archive acknowledges a write that has one copy.
+	ErrNoParity = errors.New("the archive protects no new document")
+	// ErrParityOff is the case of ErrNoParity that the administrator has chosen.
 	ErrParityOff = errors.New("the setting parity is off")
 )
 
+// newObstacleError returns nil for an obstacle that may end without the administrator.
 func newObstacleError(obstacle protocol.ParityObstacle) error {
-	var cause error
 	switch obstacle {
-	case protocol.ObstacleNone:
-		return nil
 	case protocol.ObstacleOff:
-		cause = ErrParityOff
+		return &obstacleError{ErrParityOff, true}
 	case protocol.ObstacleFormat:
-		cause = errors.New("its upgrade is not complete: the administrator must run 'custody upgrade finalize'")
+		return &obstacleError{errors.New("its upgrade is not complete: the administrator must run 'custody upgrade finalize'"), true}
 	case protocol.ObstacleTooFewPeers:
-		cause = errors.New("it has too few peers to keep the objects of a stripe apart: add peers")
+		return &obstacleError{errors.New("it has too few peers to keep the objects of a stripe apart: add peers"), true}
+	case protocol.ObstacleNoSpace:
+		return &obstacleError{errors.New("its peers have no space: add peers, raise their --max-storage, or delete documents"), false}
 	default:
-		cause = errors.New("its peers have no space")
+		return nil
 	}
-	return &obstacleError{cause}
 }
 
-type obstacleError struct{ cause error }
+// newStallError takes the last obstacle that a group has reported.
+func newStallError(stallTimeout time.Duration, obstacle protocol.ParityObstacle) error {
+	cause := "too few of the enrolled peers are present: start the absent ones, or add peers"
+	switch obstacle {
+	case protocol.ObstacleNone:
+		cause = "peers are overloaded or failing: retry later"
+	case protocol.ObstacleFormat:
+		cause = "a witness group has not completed the upgrade: upgrade its peers"
+	}
+	return protocol.NewError(CodeOverloaded, "parity has protected no further document for %s, because %s, and see 'custody status'", stallTimeout.Round(time.Second), cause)
+}
+
+type obstacleError struct {
+	cause      error
+	isNoParity bool
+}
 
 func (e *obstacleError) Error() string {
 	return ErrUnprotectable.Error() + ", because " + e.cause.Error()
@@ -60,14 +76,7 @@ func (e *obstacleError) Unwrap() []error {
 	return []error{protocol.NewError(CodeIneligible, "%v", e), ErrUnprotectable, e.cause}
 }
 
-// UsesParity reports whether the archive protects documents by parity, according to the peers that the client has last asked.
-func (c *Client) UsesParity() bool { return c.getSettings().UsesParity() }
-
-func (c *Client) getSettings() (settings directory.Settings) {
-	_, table, _ := c.session.GetCore()
-	c.session.RunEvent(func() { settings = table.Orders.GetSettings() })
-	return settings
-}
+func (e *obstacleError) Is(target error) bool { return e.isNoParity && target == ErrNoParity }
 
 // AwaitProtection returns nil once the version that info describes would outlive its holder. It fails as ProtectionWaiter.Wait does,
 // with CodeHolderUnreachable if the copy has become unavailable first, and with CodeSuperseded if the version was replaced or deleted first.
@@ -89,11 +98,15 @@ func (c *Client) AwaitProtection(ctx context.Context, info Info) error {
 type ProtectionWaiter struct {
 	client                      *Client
 	pendingCount, replacedCount atomic.Int64
+	lastObstacle                atomic.Uint32 // A protocol.ParityObstacle.
 
 	mutex       sync.Mutex
 	pending     map[GroupID][]protocol.CopyRef
 	stranded    map[ObjectID]Version
 	largestSize int64
+
+	// confirmationTimeout, unless zero, is that of a write. It replaces the stall timeout of Wait, and the waiter then asks the holders too.
+	confirmationTimeout time.Duration
 }
 
 // NewProtectionWaiter returns a ProtectionWaiter without versions.
@@ -131,28 +144,38 @@ func (w *ProtectionWaiter) collectPending() map[ObjectID]bool {
 // It fails with ErrUnprotectable once only the versions of groups with such an obstacle remain. It fails with CodeOverloaded if no
 // version has become protected for Options.Timeout plus two epochs, and 11 s for each MB of the largest. stranded is valid beside an error.
 func (w *ProtectionWaiter) Wait(ctx context.Context) (stranded map[ObjectID]Version, err error) {
-	settings := w.client.getSettings()
 	w.stranded = map[ObjectID]Version{}
-	err = w.client.checkActive(ctx)
+	if err := w.client.checkActive(ctx); err != nil || w.GetPendingCount() == 0 {
+		return w.stranded, addContextError(ctx, err)
+	}
+	groups := slices.DeleteFunc(slices.Collect(maps.Keys(w.pending)), func(group GroupID) bool { return len(w.pending[group]) == 0 })
+	settings, err := w.client.fetchSettings(ctx, w.pending[groups[0]][0].Object)
 	switch {
-	case err != nil || w.GetPendingCount() == 0:
+	case err != nil:
 	case settings.IsParityOff:
 		err = newObstacleError(protocol.ObstacleOff)
 	case !settings.HasParityFormat: // The witnesses may not know the request.
 		err = newObstacleError(protocol.ObstacleFormat)
 	default:
-		err = w.pollGroups(ctx, w.client.options.Timeout+2*settings.Epoch+time.Duration(w.largestSize)*parityDurationPerByte)
+		stallTimeout := w.client.options.Timeout + 2*settings.Epoch + time.Duration(w.largestSize)*parityDurationPerByte
+		err = w.pollGroups(ctx, groups, cmp.Or(w.confirmationTimeout, stallTimeout))
 	}
 	return w.stranded, addContextError(ctx, err)
 }
 
 // pollGroups asks a group that has failed no more, so that its timeout does not delay the others again.
-func (w *ProtectionWaiter) pollGroups(ctx context.Context, stallTimeout time.Duration) (err error) {
-	groups, startedAt, progressAt := slices.Collect(maps.Keys(w.pending)), time.Now(), time.Now()
+func (w *ProtectionWaiter) pollGroups(ctx context.Context, groups []GroupID, stallTimeout time.Duration) (err error) {
+	startedAt, progressAt, holderCheckDelay := time.Now(), time.Now(), minHolderCheckInterval
 	for isFirst := true; ; isFirst = false {
 		previousCount, results := w.GetPendingCount(), make([]error, len(groups))
+		checksHolders := w.confirmationTimeout != 0 && time.Since(progressAt) >= holderCheckDelay
+		if checksHolders {
+			holderCheckDelay += min(holderCheckDelay, maxHolderCheckInterval)
+		}
 		linkErr := concurrency.VisitItems(ctx, groups, maxPolledGroupCount, func(ctx context.Context, index int, group GroupID) error {
-			results[index] = w.pollGroup(ctx, group, isFirst)
+			if results[index] = w.pollGroup(ctx, group, isFirst); results[index] == nil && checksHolders {
+				w.checkHolders(ctx, group)
+			}
 			return w.client.CheckLink(results[index])
 		})
 		if linkErr != nil {
@@ -163,7 +186,7 @@ func (w *ProtectionWaiter) pollGroups(ctx context.Context, stallTimeout time.Dur
 			switch result := results[index]; {
 			case result == nil && len(w.pending[group]) > 0:
 				remaining = append(remaining, group)
-			case result != nil && (err == nil || errors.Is(err, ErrUnprotectable)): // An obstacle must not hide a failure.
+			case result != nil && (err == nil || errors.Is(err, ErrNoParity)): // A waived wait must not hide a failure.
 				err = result
 			}
 		}
@@ -172,9 +195,9 @@ func (w *ProtectionWaiter) pollGroups(ctx context.Context, stallTimeout time.Dur
 		case len(groups) == 0:
 			return err
 		case w.GetPendingCount() < previousCount:
-			progressAt = time.Now()
+			progressAt, holderCheckDelay = time.Now(), minHolderCheckInterval
 		case time.Since(progressAt) > stallTimeout:
-			return protocol.NewError(CodeOverloaded, "parity has protected no further document for %s", stallTimeout.Round(time.Second))
+			return newStallError(stallTimeout, protocol.ParityObstacle(w.lastObstacle.Load()))
 		}
 		if err := concurrency.SleepFor(ctx, min(max(time.Since(startedAt)/pollIntervalRatio, minPollInterval), maxPollInterval)); err != nil {
 			return newCancellationError(err)
@@ -192,12 +215,16 @@ func (w *ProtectionWaiter) pollGroup(ctx context.Context, group GroupID, isFirst
 	for len(unasked) > 0 && err == nil && (isFirst || len(pending) == 0) {
 		asked := unasked[:min(len(unasked), protocol.MaxCopyRefCount)]
 		var reply *protocol.Protection
-		reply, err = w.requestStates(ctx, group, asked)
+		reply, err = w.client.requestProtection(ctx, group, asked)
 		if err != nil {
 			break
 		}
 		pending, unasked = w.appendPending(pending, asked, reply.States), unasked[len(asked):]
-		if len(pending) > 0 {
+		if len(pending) == 0 {
+			continue
+		}
+		w.lastObstacle.Store(uint32(reply.Obstacle))
+		if reply.Obstacle != protocol.ObstacleFormat { // The upgrade is finalized, so the group is about to raise its format.
 			err = newObstacleError(reply.Obstacle)
 		}
 	}
@@ -205,17 +232,6 @@ func (w *ProtectionWaiter) pollGroup(ctx context.Context, group GroupID, isFirst
 	defer w.mutex.Unlock()
 	w.pending[group] = append(pending, unasked...)
 	return err
-}
-
-func (w *ProtectionWaiter) requestStates(ctx context.Context, group GroupID, versions []protocol.CopyRef) (*protocol.Protection, error) {
-	reply, err := callGroup[*protocol.Protection](ctx, w.client, group, &protocol.AwaitProtection{Versions: slices.Clone(versions)}, w.client.options.Timeout)
-	switch {
-	case GetCode(err) == CodeIneligible: // The group has not raised its format.
-		return nil, newObstacleError(protocol.ObstacleFormat)
-	case err == nil && len(reply.States) != len(versions):
-		return nil, protocol.NewError(CodeInternal, "group %d has reported %d states, expected %d", group, len(reply.States), len(versions))
-	}
-	return reply, err
 }
 
 // appendPending appends those of versions that remain pending, and records the states of the others.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 )
@@ -39,15 +40,21 @@ type PutOptions struct {
 	// OnSent reports how many bytes of the encrypted document, which is slightly longer than the
 	// plaintext, the current attempt has sent. It runs on another goroutine.
 	OnSent func(byteCount int64)
+
+	skipsProtection bool // The caller waits for protection itself.
 }
 
-// Put stores body under name, and returns once the document is durable on its first
-// holder and recorded by a majority of its witnesses. The bucket exists from then on.
+// Put stores body under name, and returns once the document survives the loss of any one peer, or another write has replaced or deleted it.
+// An archive with ErrNoParity keeps only one durable copy. The bucket exists from then on.
 // As in S3, name is the whole name even if it ends in a slash. Such a name denotes a directory, so its body should be empty.
 //
 // If body fails or exceeds MaxDocumentSize, the document is unchanged, and the error wraps the cause. A body above 1 MiB is kept,
 // encrypted, in a temporary file. One above MaxUnchunkedSize streams as chunks instead, which one commit publishes after the last.
 // Concurrent calls for one witness group share a transfer.
+//
+// The version is visible while Put waits for its parity. If its holder fails meanwhile, Put stores it again as a later version,
+// and if it cannot, or the wait exceeds Options.Timeout plus 11 s for each MB, returns the Info and ErrUnconfirmed.
+// A large document is stored again only if body is an io.Seeker. Finalize then runs again.
 //
 // A depositor cannot replace a document, and gets ErrDenied. If the document has
 // the same contents, ContentType and Metadata, and can be read, Put instead returns its Info and changes nothing.
@@ -60,28 +67,60 @@ func (c *Client) Put(ctx context.Context, name string, body io.Reader, options P
 }
 
 func (c *Client) putObject(ctx context.Context, name string, body io.Reader, options *PutOptions) (Info, error) {
-	return c.storeObject(ctx, name, options, func() (*sealedObject, error) { return c.sealDocument(ctx, name, body, options) })
+	return c.storeObject(ctx, name, options, newRewinder(body), func(options *PutOptions) (*sealedObject, error) { return c.sealDocument(ctx, name, body, options) })
 }
 
-// storeObject runs sealObject unless the token was applied.
-func (c *Client) storeObject(ctx context.Context, name string, options *PutOptions, sealObject func() (*sealedObject, error)) (info Info, err error) {
+// newRewinder returns a function that restores the current offset of body, or nil if that is impossible.
+func newRewinder(body io.Reader) func() error {
+	seeker, isSeeker := body.(io.Seeker)
+	if !isSeeker {
+		return nil
+	}
+	offset, err := seeker.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return nil
+	}
+	return func() error {
+		_, err := seeker.Seek(offset, io.SeekStart)
+		return newLocalError(err)
+	}
+}
+
+type objectSealer func(*PutOptions) (*sealedObject, error)
+
+// storeObject runs sealObject unless the token was applied. Unless rewindBody is nil, it runs both again to replace a lost copy.
+func (c *Client) storeObject(ctx context.Context, name string, options *PutOptions, rewindBody func() error, sealObject objectSealer) (info Info, err error) {
 	token, err := lockToken(ctx, options.Token, name)
 	if err != nil {
 		return Info{}, err
 	}
 	defer token.releaseLock()
-	if info, isApplied, err := c.resolveStore(ctx, token); isApplied || err != nil {
-		return info, err
+	var restoreVersion versionRestorer
+	if rewindBody != nil {
+		restoreVersion = c.newBodyRestorer(ctx, *options, rewindBody, sealObject)
 	}
-	object, err := sealObject()
+	switch _, isApplied, err := c.resolveStore(ctx, token); {
+	case err != nil:
+		return Info{}, err
+	case isApplied:
+		return c.confirmStore(ctx, token.store, true, restoreVersion)
+	}
+	object, err := sealObject(options)
+	if errors.Is(err, errChunksLost) && rewindBody != nil && rewindBody() == nil {
+		object, err = sealObject(options)
+	}
 	if err != nil {
 		return Info{}, err
 	}
 	defer func() { object.releaseObject(info, err) }()
 	c.signObjects(object)
 	object.item.Key = token.deriveKey(object.id, storeDomain)
-	started := c.newWrite(ctx, object, options)
-	token.store = started
-	c.session.RunEvent(func() { c.operations.SubmitWrite(started.state) })
-	return started.waitForResult(ctx)
+	token.store = c.submitWrite(ctx, object, options)
+	if info, err = token.store.waitForResult(ctx); err != nil || options.skipsProtection {
+		return info, err
+	}
+	if !object.header.Attributes.Link.IsManifest() {
+		restoreVersion = c.newObjectRestorer(ctx, object)
+	}
+	return c.confirmStore(ctx, token.store, token.store.isRepeated, restoreVersion)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Token makes one Put or one Delete idempotent across the caller's own retries, on any Client with the same profile.
-// If a call with the token was applied, a later call returns that result, and Put does not read its body.
+// If a call with the token was applied, a later call returns that result once parity protects it, and Put reads its body only to replace a lost copy.
 // If no call was applied, a later call performs the write. Concurrent calls run one after another.
 // After 256 deletes that the witnesses have rejected, Delete refuses the token with CodeInvalid.
 type Token struct {
@@ -78,7 +78,7 @@ func (t *Token) deriveKey(object ObjectID, domain idDomain) protocol.RequestID {
 	return protocol.RequestID(digest[:len(protocol.RequestID{})])
 }
 
-// ResolvePut reports whether a Put of name with token was applied, and then returns what a repetition of it would.
+// ResolvePut reports whether a Put of name with token was applied, and then returns what a repetition of it would, which may be ErrUnconfirmed.
 // Otherwise, and without an error, no call that has ended will be applied. The error is ErrOutcomeUnknown if the group cannot tell.
 func (c *Client) ResolvePut(ctx context.Context, name string, token *Token) (info Info, isApplied bool, err error) {
 	if err = c.checkAccess(name); err == nil {
@@ -90,6 +90,9 @@ func (c *Client) ResolvePut(ctx context.Context, name string, token *Token) (inf
 	defer token.releaseLock()
 	if info, isApplied, err = c.resolveStore(ctx, token); !isApplied && err == nil {
 		info, isApplied, err = c.findKey(ctx, token, nil)
+	}
+	if isApplied {
+		info, err = c.confirmStore(ctx, token.store, true, nil)
 	}
 	return info, isApplied, wrapError("resolve the put of", name, err)
 }

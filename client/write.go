@@ -18,6 +18,8 @@ type write struct {
 	writeResult
 	// acceptsIdentical is set for the unconditional store of a depositor.
 	acceptsIdentical bool
+	// isConfirmed means that a call with the write's Token has reported success.
+	isConfirmed bool
 }
 
 // writeResult is a copy of what an operation.Write reports, for use outside the events.
@@ -60,6 +62,13 @@ func (c *Client) newWrite(ctx context.Context, object *sealedObject, options *Pu
 		}()
 	})
 	return w
+}
+
+// submitWrite starts a write that may share its transfer with concurrent ones.
+func (c *Client) submitWrite(ctx context.Context, object *sealedObject, options *PutOptions) *write {
+	started := c.newWrite(ctx, object, options)
+	c.session.RunEvent(func() { c.operations.SubmitWrite(started.state) })
+	return started
 }
 
 // getResult must run inside an event, or after the last one.

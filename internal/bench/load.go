@@ -102,7 +102,7 @@ func (b *benchmark) storeOneByOne(ctx context.Context, indexes []int32, round *l
 	})
 }
 
-// storeInBatches gives each goroutine whole groups, so that every batch but a group's last is full.
+// storeInBatches gives each goroutine whole groups, so that every batch but a group's last is full. As in an import, the wait for parity is a later phase.
 func (b *benchmark) storeInBatches(ctx context.Context, indexes []int32, round *loadRound) {
 	indexesByGroup := make([][]int32, b.client.GetGroupCount())
 	for _, index := range indexes {
@@ -111,13 +111,13 @@ func (b *benchmark) storeInBatches(ctx context.Context, indexes []int32, round *
 	}
 	// A random order keeps the shards from loading the same groups at the same time.
 	groups := rand.Perm(len(indexesByGroup))
-	sharedWriter := b.client.NewBulkWriter(ctx)
+	sharedWriter := b.client.NewUnconfirmedBulkWriter(ctx)
 	defer sharedWriter.Flush()
 	concurrency.VisitIndexes(ctx, len(groups), runtime.GOMAXPROCS(0), func(position int) {
 		writer := sharedWriter
 		if b.hasHomes() {
 			// The few streams of one writer would need longer than an epoch.
-			writer = b.client.NewBulkWriter(ctx)
+			writer = b.client.NewUnconfirmedBulkWriter(ctx)
 			defer writer.Flush()
 		}
 		for _, index := range indexesByGroup[groups[position]] {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"custody/client"
 	"custody/internal/protocol"
 )
 
@@ -27,7 +28,7 @@ const exitCodeHelp = `Exit codes:
   2  usage
   3  not found, confirmed by a witness majority
   4  refused for now and nothing changed, or a listing or audit is incomplete
-  5  the outcome of a write is unknown`
+  5  the outcome of a write is unknown, or it is visible but unprotected`
 
 // errorCode is the value of error.code in JSON output: the name of a protocol.Code, or one of the constants.
 type errorCode string
@@ -40,6 +41,8 @@ const (
 	errorIncomplete  errorCode = "incomplete"
 	errorViolation   errorCode = "violation"
 	errorCheckFailed errorCode = "check_failed"
+	// errorUnprotected means that a store is visible, and the wait for its parity has failed.
+	errorUnprotected errorCode = "unprotected"
 )
 
 // exitError is a failure whose exit code and error.code the command chose. Its message includes the next step.
@@ -98,6 +101,9 @@ func classifyError(err error, commandPath string) (errorCode, failureClass) {
 			return chosen.code, failureClass{exitUsage, fmt.Sprintf("See '%s --help'.", commandPath)}
 		}
 		return chosen.code, failureClass{exit: chosen.exit}
+	}
+	if errors.Is(err, client.ErrUnconfirmed) {
+		return errorUnprotected, failureClass{exitOutcomeUnknown, "Store it again once the cause is removed. 'custody stat NAME' shows whether parity protects it by then."}
 	}
 	code := protocol.GetCode(err)
 	if class, found := failureClasses[code]; found {

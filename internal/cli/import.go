@@ -22,7 +22,7 @@ A document with other contents is left as it is, and the exit code is 1, unless 
 One whose holder does not answer counts as unreadable, and the exit code is 4.
 Each file that fails is listed on stderr, and the exit code is then not 0.
 The command then waits until parity protects every document, and stores again those that were lost meanwhile.
-If the archive cannot guarantee that, the command prints a warning and succeeds.
+It succeeds without that, and warns, only if the archive has parity off or too few peers.
 
 The file of --metadata has a header row. Its column "path" names a file below DIRECTORY, "content-type" sets that, and any other is a metadata key.
 Nothing is stored if a row names no file. A document with other metadata counts as one with other contents.

@@ -20,9 +20,6 @@ import (
 	"custody/internal/protocol"
 )
 
-// errorUnprotected means that a store has succeeded, and the wait for its parity has not.
-const errorUnprotected errorCode = "unprotected"
-
 func newPutCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "put NAME FILE",
@@ -30,8 +27,8 @@ func newPutCommand(app *application) *cobra.Command {
 		Long: `Store FILE, or stdin if FILE is -, under NAME, which is bucket/key. A document may have up to 64 GiB.
 If the upload of a file above 64 MiB is interrupted, the same command resumes it within --upload-timeout.
 If NAME ends in / or /., the name of FILE is appended, as cp does.
-The command returns once the document is durable on its first holder and recorded by a majority of its witnesses.
-Parity protects it against the loss of that holder a little later; --wait-protected waits for that too.
+The command returns once parity protects the document against the loss of any one peer. If that fails, the document is visible,
+but the exit code is 5: keep the original. An archive with parity off, or with too few peers, stores one copy, and the command warns.
 It replaces the only copy of an existing document. Empty contents, as from a failed pipeline, do so only with --force.`,
 		Example: "  custody put letters/1921/june.pdf june.pdf",
 		Args:    cobra.ExactArgs(2),
@@ -40,7 +37,7 @@ It replaces the only copy of an existing document. Empty contents, as from a fai
 	contentType := command.Flags().String("content-type", "", "media `type` that S3 clients receive with the document")
 	pairs := command.Flags().StringArray("meta", nil, "store the metadata `KEY=VALUE`, which the reading page searches; may be repeated")
 	isForced := command.Flags().Bool("force", false, "let empty contents replace a document that is not empty")
-	awaitsProtection := command.Flags().Bool("wait-protected", false, "return only once parity protects the document, and fail if it cannot")
+	requiresParity := command.Flags().Bool("wait-protected", false, "also fail in an archive that protects no document; exit with 1 whenever the document is unprotected")
 	uploadTimeout := command.Flags().Duration("upload-timeout", 0, "remove the chunks of an interrupted upload after this `duration`, from 1s to 24h (default 24h for a file, 1h for a pipe)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options := client.PutOptions{Precondition: getPrecondition(), ContentType: *contentType, UploadTimeout: *uploadTimeout}
@@ -61,12 +58,12 @@ It replaces the only copy of an existing document. Empty contents, as from a fai
 		if err := checkDestinationName(name); err != nil {
 			return err
 		}
-		return explainMissingSource(command, path, runPut(command.Context(), app, name, path, options, *isForced, *awaitsProtection))
+		return explainMissingSource(command, path, runPut(command.Context(), app, name, path, options, *isForced, *requiresParity))
 	}
 	return command
 }
 
-func runPut(ctx context.Context, app *application, name, path string, options client.PutOptions, isForced, awaitsProtection bool) error {
+func runPut(ctx context.Context, app *application, name, path string, options client.PutOptions, isForced, requiresParity bool) error {
 	name = appendFileName(name, path)
 	source, checkSource, err := app.openDocument(ctx, name, path, &options)
 	if err != nil {
@@ -75,7 +72,11 @@ func runPut(ctx context.Context, app *application, name, path string, options cl
 	defer source.Close()
 	return app.runWithDocument(ctx, name, func(archive *client.Client) error {
 		body := bufio.NewReader(source)
-		storeDocument := func() (client.Info, error) { return archive.Put(ctx, name, body, options) }
+		var contents io.Reader = body
+		if file, isFile := source.(io.Seeker); isFile {
+			contents = &bufferedFile{body, source, file}
+		}
+		storeDocument := func() (client.Info, error) { return archive.Put(ctx, name, contents, options) }
 		switch _, err := body.Peek(1); {
 		case err != nil && !errors.Is(err, io.EOF):
 			return err
@@ -94,18 +95,39 @@ func runPut(ctx context.Context, app *application, name, path string, options cl
 		bar := app.startProgressBar(progress.getState)
 		info, err := storeDocument()
 		bar.removeBar()
+		if err != nil && (!requiresParity || !errors.Is(err, client.ErrUnconfirmed)) {
+			return err
+		}
+		if printErr := app.printResult(newVersionReport(info), "Stored %s (%s) as version %d.", name, units.Size(info.Size), info.Version); printErr != nil || !requiresParity {
+			return printErr
+		}
 		if err != nil {
-			return err
+			return newExitError(exitFailure, errorUnprotected, "%w", err)
 		}
-		if err := app.printResult(newVersionReport(info), "Stored %s (%s) as version %d.", name, units.Size(info.Size), info.Version); err != nil || !awaitsProtection {
-			return err
-		}
-		if err := archive.AwaitProtection(ctx, info); err != nil {
+		if cause := archive.GetWaivedProtection(); cause != nil {
 			// The exit code of a refusal would claim that nothing has changed.
-			return newExitError(exitFailure, errorUnprotected, "%q is stored, but unprotected: %v", name, errors.Unwrap(err))
+			return newExitError(exitFailure, errorUnprotected, "%q is stored, but unprotected: %v", name, cause)
 		}
 		return nil
 	})
+}
+
+// bufferedFile lets the client read a file again after the first bytes were inspected.
+type bufferedFile struct {
+	buffer *bufio.Reader
+	source io.Reader
+	seeker io.Seeker
+}
+
+func (f *bufferedFile) Read(destination []byte) (int, error) { return f.buffer.Read(destination) }
+
+func (f *bufferedFile) Seek(offset int64, whence int) (int64, error) {
+	position, err := f.seeker.Seek(offset, whence)
+	if whence == io.SeekCurrent {
+		return position - int64(f.buffer.Buffered()), err
+	}
+	f.buffer.Reset(f.source)
+	return position, err
 }
 
 // appendFileName completes the name of a directory, which ends in "/" or "/.", with the name of a regular file.
@@ -201,7 +223,7 @@ func (a *application) openDocument(ctx context.Context, name, path string, optio
 	}
 	reader := newReader(file, status)
 	return struct {
-		io.Reader
+		io.ReadSeeker
 		io.Closer
 	}{reader, file}, reader.CheckSnapshot, nil
 }

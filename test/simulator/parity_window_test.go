@@ -151,17 +151,33 @@ func TestElectionDoesNotDelayTheProtectionOfAnImport(t *testing.T) {
 	})
 }
 
-func TestKnownIssueVersionIsLostWithItsHolderBeforeItHasParity(t *testing.T) {
+// The wait is that of package client, whose writes test/e2e/parity checks on real processes.
+func TestConfirmedVersionSurvivesItsHolder(t *testing.T) {
+	t.Parallel()
+	runScript(t, windowShape, func(c *cluster) {
+		c.loadProtectedDocuments(smallObjectSize)
+		store := c.assertResult(c.storeFirstObject(), resultOK)
+		for deadline := c.GetNow() + 30*time.Second; c.awaitProtection(c.objects[0]).States[0] != protocol.ProtectionComplete; {
+			c.assertTrue(c.GetNow() < deadline, "the version is unprotected after the default timeout of a write")
+		}
+		c.getHolder(c.objects[0]).destroyHost()
+		c.assertFirstObjectIs(store.value)
+		c.RunFor(c.epoch)
+		c.assertFirstObjectIs(store.value)
+	})
+}
+
+func TestKnownIssueUnconfirmedOverwriteLosesThePreviousVersion(t *testing.T) {
 	t.Parallel()
 	var violation error
 	runScript(t, windowShape, func(c *cluster) {
 		c.loadProtectedDocuments(smallObjectSize)
-		c.assertResult(c.storeFirstObject(), resultOK)
+		c.assertResult(c.storeFirstObject(), resultOK) // Its client fails before it could store it again.
 		c.getHolder(c.objects[0]).destroyHost()
 		c.RunFor(c.epoch)
 		if read := c.readFirstObject(); read.result != resultOK {
 			c.assertResult(read, resultRefused)
-			violation = fmt.Errorf("an epoch after the loss of its holder, the read of an acknowledged version has the result %q", read.result)
+			violation = fmt.Errorf("an epoch after the loss of the new holder, neither version is readable: the read has the result %q", read.result)
 		}
 	})
 	testassert.ExpectKnownIssue(t, violation)

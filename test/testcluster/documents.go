@@ -36,12 +36,12 @@ func GenerateDocuments(prefix string, count, size int) Documents {
 // ListNames returns the names in sorted order.
 func (d Documents) ListNames() []string { return slices.Sorted(maps.Keys(d)) }
 
-// PutDocuments stores documents in batches, and expects every store to be acknowledged.
+// PutDocuments stores documents in batches, and expects every store to be committed. Like "import --no-wait", it does not wait for parity.
 func (c *Cluster) PutDocuments(documents Documents) {
 	c.t.Helper()
 	var mutex sync.Mutex
 	var firstErr error
-	writer := c.Client.NewBulkWriter(c.t.Context())
+	writer := c.Client.NewUnconfirmedBulkWriter(c.t.Context())
 	for name, contents := range documents {
 		writer.Put(name, bytes.NewReader(contents), client.PutOptions{}, func(_ client.Info, err error) {
 			mutex.Lock()

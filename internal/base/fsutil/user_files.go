@@ -2,6 +2,7 @@ package fsutil
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"io"
@@ -69,6 +70,19 @@ func (r *SnapshotReader) Read(buffer []byte) (int, error) {
 	r.length += int64(count)
 	_, _ = r.hash.Write(buffer[:count]) // It never fails.
 	return count, err
+}
+
+// Seek only reports the offset of a regular file, or returns to the offset of the first read, which begins a new snapshot.
+func (r *SnapshotReader) Seek(offset int64, whence int) (int64, error) {
+	switch {
+	case r.status.Mode().IsRegular() && offset == 0 && whence == io.SeekCurrent:
+		return r.offset + r.length, nil
+	case r.status.Mode().IsRegular() && offset == r.offset && whence == io.SeekStart:
+		r.length = 0
+		r.hash.Reset()
+		return r.file.Seek(offset, whence)
+	}
+	return 0, fmt.Errorf("seek in %s to offset %d with whence %d: %w", r.file.Name(), offset, whence, errors.ErrUnsupported)
 }
 
 // Size returns the expected length of all reads of a regular file. A client.BulkWriter reserves 64 MiB for a body without this method.

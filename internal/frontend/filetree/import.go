@@ -69,7 +69,9 @@ type importer struct {
 	storesEveryFile bool
 	// replacesUnreachable makes the import store a file again although the holder of its document may return.
 	replacesUnreachable bool
-	waiter              *client.ProtectionWaiter // Nil if the import does not wait for protection.
+	// isRestoring means that each item's version has lost its holder before parity protected it.
+	isRestoring bool
+	waiter      *client.ProtectionWaiter // Nil if the import does not wait for protection.
 }
 
 // Import stores each regular file below a directory under the prefix and its relative path, and each empty directory as a marker.
@@ -86,7 +88,7 @@ func Import(ctx context.Context, archive *client.Client, options ImportOptions, 
 		return protocol.NewError(client.CodeDenied, "the depositor of a collection cannot repair it: use a writer's profile")
 	}
 	options.Prefix = NormalizePrefix(options.Prefix)
-	job := &importer{ImportOptions: options, archive: archive, writer: archive.NewBulkWriter(ctx), checker: archive.NewCopyChecker(ctx), tracker: tracker}
+	job := &importer{ImportOptions: options, archive: archive, writer: archive.NewUnconfirmedBulkWriter(ctx), checker: archive.NewCopyChecker(ctx), tracker: tracker}
 	job.storesEveryFile = options.Force && !options.RepairOnly
 	job.Overwrite, job.replacesUnreachable = options.Overwrite || job.storesEveryFile, options.Force
 	if !options.NoWait {
@@ -143,6 +145,8 @@ func (j *importer) importBatch(ctx context.Context, group client.GroupID, items 
 		}
 		switch {
 		case err != nil || ctx.Err() != nil:
+		case j.isRestoring && j.archive.IsWriteOnly(): // It has no records, so it cannot tell a lost document from a deleted one.
+			err = protocol.NewError(client.CodeHolderUnreachable, "a depositor cannot store it again: keep the file, and run the command again when the holder is back, or a writer has removed the document")
 		case j.RepairOnly && record == nil && stored.isRecovering:
 			err = protocol.NewError(client.CodeUnrecovered, "group %d was rebuilt, and cannot tell whether the document was deleted or lost", group)
 		case j.RepairOnly && record == nil:
@@ -281,6 +285,9 @@ func (j *importer) decideStore(ctx context.Context, item importItem, record *cli
 		j.recordUnchanged(record)
 	case record.Damage == client.CodeOK && j.RepairOnly:
 		j.tracker.recordSuccess(OutcomeSkipped, 0)
+		if j.isRestoring { // The holder may have returned, and the file may have changed.
+			j.addAwaitedVersion(record.Info)
+		}
 	case record.Damage == client.CodeHolderUnreachable && !j.replacesUnreachable && (isEqual || j.RepairOnly):
 		j.recordFailure(ctx, OutcomeUnreadable, item, fmt.Errorf("%w: keep the file, and retry later or, as a writer, pass --force", record.CheckDamage()))
 	case record.Damage == client.CodeUnrecovered && j.RepairOnly && !j.Force: // A surviving witness that missed a delete leaves such a record.

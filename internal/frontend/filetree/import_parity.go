@@ -73,7 +73,7 @@ func (j *importer) addAwaitedVersion(info client.Info) {
 	}
 }
 
-// awaitProtection returns nil once parity protects the imported documents, or the archive has said that it cannot.
+// awaitProtection returns nil once each imported document is protected or reported as a failure, or if the archive protects none.
 func (j *importer) awaitProtection(ctx context.Context, partitions *partitionedPaths) error {
 	j.tracker.waiter.Store(j.waiter)
 	for roundCount := 0; ; roundCount++ {
@@ -85,10 +85,10 @@ func (j *importer) awaitProtection(ctx context.Context, partitions *partitionedP
 			if err := j.restoreDocuments(ctx, partitions, stranded); err != nil {
 				return err
 			}
-		case errors.Is(err, client.ErrParityOff):
-			j.tracker.waiter.Store(nil)
-			return nil
-		case errors.Is(err, client.ErrUnprotectable):
+		case errors.Is(err, client.ErrNoParity):
+			if errors.Is(err, client.ErrParityOff) {
+				j.tracker.waiter.Store(nil)
+			}
 			j.tracker.reportWarning("%d documents are stored, but can be lost with their holders, so keep the originals: %v", count, err)
 			return nil
 		case err != nil:
@@ -103,7 +103,7 @@ func (j *importer) awaitProtection(ctx context.Context, partitions *partitionedP
 // the record still describes, under the precondition of its version, so it undoes no delete and no overwrite.
 func (j *importer) restoreDocuments(ctx context.Context, partitions *partitionedPaths, stranded map[client.ObjectID]client.Version) error {
 	repair := *j
-	repair.RepairOnly, repair.replacesUnreachable = true, true
+	repair.RepairOnly, repair.replacesUnreachable, repair.isRestoring = true, true, true
 	repair.Force, repair.Overwrite, repair.storesEveryFile = false, false, false
 	repair.checker = j.archive.NewCopyChecker(ctx) // The previous one may remember a holder that has returned.
 	repair.tracker = NewTracker(func(path string, err error) {

@@ -46,7 +46,7 @@ func (h *handler) serveUploadEnd(response *responseWriter, request *http.Request
 	}
 	current.mayBeApplied = current.operation == completeMultipartUpload
 	info, isApplied, resolutionErr := h.backend.resolveAttempts(ctx)
-	if !isApplied {
+	if !isApplied || resolutionErr != nil {
 		return cmp.Or(resolutionErr, err)
 	}
 	current.checksums = info.Checksums

@@ -73,6 +73,7 @@ func (b *backend) ListBucket(ctx context.Context, bucket string, prefix *gofakes
 		}
 		current.nextMarker = result.NextMarker
 	}
+	page.Entries = b.guard.ConfirmEntries(ctx, &current.guarded, bucket, page.Entries)
 	b.guard.RecordListing(&current.guarded, query, page, isFirstPage)
 	for _, entry := range page.Entries {
 		if entry.IsCommonPrefix() {
@@ -126,5 +127,8 @@ func (b *backend) gatherEntries(ctx context.Context, selection listing.Selection
 func (b *backend) newListingEntry(record *client.Record) listing.Entry {
 	_, key, _ := strings.Cut(record.Name, "/")
 	info := b.guard.DescribeEntry(record)
-	return listing.Entry{Key: key, ETag: info.GetETag(), Size: info.Size, ModifiedAt: info.ModifiedAt.UnixMilli(), Version: uint64(info.Version)}
+	return listing.Entry{
+		Key: key, ETag: info.GetETag(), Size: info.Size, ModifiedAt: info.ModifiedAt.UnixMilli(), Version: uint64(info.Version),
+		IsUnprotected: record.Damage == client.CodeOK && !record.IsProtected,
+	}
 }

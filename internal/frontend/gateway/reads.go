@@ -26,6 +26,7 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 	if err != nil {
 		return nil, b.convertReadError(ctx, bucket, err)
 	}
+	b.guard.ConfirmLookup(ctx, &current.guarded, &record)
 	b.guard.RecordLookup(&current.guarded, &record)
 	current.sourceName, current.sourceVersion = record.Name, record.Version
 	return current.checkRecord(key, &record)

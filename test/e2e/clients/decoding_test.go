@@ -313,8 +313,11 @@ func TestWaitForProtectionEndsInAnArchiveThatCannotProtect(t *testing.T) {
 			cluster, source := testcluster.Start(t, options), t.TempDir()
 			harness.WriteFileTree(t, source, testcluster.GenerateDocuments("box", 3, 100))
 			imported := cluster.RunCommand("import", source, "scans").ExpectExitCode(0)
-			if strings.Contains(imported.Stderr, expectedCause) != options.Parity || (imported.Stderr != "") != options.Parity {
-				t.Errorf("import printed %q, expected a warning with %q only if parity is on", imported.Stderr, expectedCause)
+			plainPut := cluster.RunCommand("put", "letters/may", harness.WriteInputFile(t, "may", "Dear Ada")).ExpectExitCode(0)
+			for _, warning := range []string{imported.Stderr, plainPut.Stderr} {
+				if !strings.Contains(warning, expectedCause) || strings.Count(warning, "\n") != 1 {
+					t.Errorf("the command printed %q, expected one warning with %q", warning, expectedCause)
+				}
 			}
 			put := cluster.RunCommand("put", "--json", "--wait-protected", "letters/june", harness.WriteInputFile(t, "june", "Dear Ada")).ExpectExitCode(1)
 			harness.ExpectOutputText(t, put.Stderr, `"unprotected"`, "is stored, but unprotected", expectedCause)
@@ -358,7 +361,7 @@ func TestImportStoresAgainWhatIsLostBeforeItsProtection(t *testing.T) {
 	holder, names := harness.FindLargestHolder(cluster, documents)
 	harness.KillAndRevokePeers(cluster, holder)
 	documents[names[0]] = []byte("a colleague's version")
-	testassert.RequireValue(cluster.Client.Put(t.Context(), names[0], bytes.NewReader(documents[names[0]]), client.PutOptions{}))
+	harness.PutUnconfirmed(t, cluster.Client, names[0], documents[names[0]])
 	testassert.RequireNoError(t, cluster.Client.Delete(t.Context(), names[1], client.DeleteOptions{}))
 	delete(documents, names[1])
 	testassert.RequireNoError(t, cluster.Breakpoints.Disarm(breakpoint.SourceServesColumns))

@@ -33,12 +33,23 @@ func ListNamesOfDistinctClasses(archive *client.Client, prefix string, count int
 	return names
 }
 
-// StoreProtectedDocuments returns once parity protects every document.
+// PutUnconfirmed returns at the commit of a document, before it has parity.
+func PutUnconfirmed(t *testing.T, archive *client.Client, name string, contents []byte) (stored client.Info) {
+	t.Helper()
+	var failure error
+	writer := archive.NewUnconfirmedBulkWriter(t.Context())
+	writer.Put(name, bytes.NewReader(contents), client.PutOptions{}, func(info client.Info, err error) { stored, failure = info, err })
+	writer.Flush()
+	testassert.RequireNoError(t, failure)
+	return stored
+}
+
+// StoreProtectedDocuments returns once parity protects every document. They share their stripes.
 func StoreProtectedDocuments(t *testing.T, cluster *testcluster.Cluster, documents testcluster.Documents) {
 	t.Helper()
 	waiter := cluster.Client.NewProtectionWaiter()
 	for _, name := range documents.ListNames() {
-		waiter.Add(testassert.RequireValue(cluster.Client.Put(t.Context(), name, bytes.NewReader(documents[name]), client.PutOptions{})))
+		waiter.Add(PutUnconfirmed(t, cluster.Client, name, documents[name]))
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*testcluster.Timeout) // The largest document has 2.8 GB of parity.
 	defer cancel()

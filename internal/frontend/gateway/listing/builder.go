@@ -27,6 +27,8 @@ type Entry struct {
 	Size       int64
 	ModifiedAt int64 // Unix milliseconds.
 	Version    uint64
+	// IsUnprotected means that the object is readable, but would be lost with its holder.
+	IsUnprotected bool
 	// DocumentCount is positive only for a directory, whose Key ends in a slash. It estimates the keys below that.
 	DocumentCount int
 }

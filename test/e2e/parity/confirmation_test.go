@@ -1,0 +1,379 @@
+package parity
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"custody/client"
+	"custody/internal/protocol"
+	"custody/test/breakpoint"
+	"custody/test/e2e/harness"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+const (
+	letterText = "Dear Ada"
+	// shortTimeout ends the wait of a write whose parity is blocked.
+	shortTimeout = 3 * time.Second
+)
+
+// confirmationArchive has an epoch at which the leader neither stripes a document unasked nor notices a dead holder within seconds.
+type confirmationArchive struct {
+	*testcluster.Cluster
+	t       *testing.T
+	gateway *harness.S3Gateway
+}
+
+func startConfirmationArchive(t *testing.T, gatewayArguments ...string) *confirmationArchive {
+	t.Helper()
+	options := harness.GetParityOptions()
+	options.Epoch, options.UsesBreakpoints = 10*time.Minute, true
+	cluster, gateway := harness.StartGatewayWithBucket(t, options, gatewayArguments...)
+	return &confirmationArchive{cluster, t, gateway}
+}
+
+// blockParity keeps every stripe from being encoded.
+func (a *confirmationArchive) blockParity() (unblock func()) {
+	testassert.RequireNoError(a.t, a.Breakpoints.Arm(breakpoint.SourceServesColumns))
+	return func() { testassert.RequireNoError(a.t, a.Breakpoints.Disarm(breakpoint.SourceServesColumns)) }
+}
+
+func (a *confirmationArchive) waitForVersionAfter(name string, previous client.Version) (record client.Record) {
+	a.WaitUntil(fmt.Sprintf("%s has a version after %d", name, previous), func(ctx context.Context) (err error) {
+		if record, err = a.Client.StatRecord(ctx, name); err == nil && record.Version <= previous {
+			return errors.New("the version is unchanged")
+		}
+		return err
+	})
+	return record
+}
+
+// expectSurvival reads a document once while holder is dead.
+func (a *confirmationArchive) expectSurvival(name string, expected []byte, holder *testcluster.Peer) {
+	a.t.Helper()
+	holder.Kill()
+	if contents, err := testcluster.ReadDocument(a.t.Context(), a.Client, name, client.GetOptions{}); err != nil || !bytes.Equal(contents, expected) {
+		a.t.Errorf("without its holder, %s has %d bytes and error %v, expected its %d bytes", name, len(contents), err, len(expected))
+	}
+	a.StartPeer(holder)
+}
+
+// writer stores letterText under a name of the bucket "bucket", and returns the failure that its interface reports.
+type writer func(a *confirmationArchive, name string) error
+
+func convertOutput(output testcluster.Output) error {
+	if output.ExitCode != 0 {
+		return fmt.Errorf("exit code %d: %s", output.ExitCode, output.Stderr)
+	}
+	return nil
+}
+
+func convertResponse(response harness.S3Response) error {
+	if response.Status != http.StatusOK || response.GetErrorCode() != "" {
+		return fmt.Errorf("status %d: %s", response.Status, response.Body)
+	}
+	return nil
+}
+
+// chunkedOptions make even letterText a large document.
+var chunkedOptions = client.PutOptions{ExpectedSize: client.MaxUnchunkedSize + 1}
+
+// restoringWriters can store a document again.
+var restoringWriters = map[string]writer{
+	"put-file": func(a *confirmationArchive, name string) error {
+		return convertOutput(a.RunCommand("put", name, harness.WriteInputFile(a.t, "letter", letterText)))
+	},
+	"put-pipe": func(a *confirmationArchive, name string) error {
+		command := a.NewCommand("put", name, "-")
+		command.Stdin = strings.NewReader(letterText)
+		return convertOutput(command.WaitForOutput())
+	},
+	"bulk-writer": func(a *confirmationArchive, name string) (result error) {
+		bulk := a.Client.NewBulkWriter(a.t.Context())
+		bulk.Put(name, strings.NewReader(letterText), client.PutOptions{}, func(_ client.Info, err error) { result = err })
+		bulk.Flush()
+		return result
+	},
+	"s3-put": func(a *confirmationArchive, name string) error {
+		return convertResponse(a.gateway.SendRequest(http.MethodPut, "/"+name, letterText, "Amz-Sdk-Invocation-Id: "+name))
+	},
+}
+
+var otherWriters = map[string]writer{
+	"import": func(a *confirmationArchive, name string) error {
+		return convertOutput(a.RunCommand("import", filepath.Dir(harness.WriteInputFile(a.t, filepath.Base(name), letterText)), "bucket"))
+	},
+	"go-put": func(a *confirmationArchive, name string) error {
+		_, err := harness.PutText(a.t.Context(), a.Client, name, letterText, client.PutOptions{})
+		return err
+	},
+	"go-upload": func(a *confirmationArchive, name string) error {
+		upload := testassert.RequireValue(a.Client.BeginUpload(a.t.Context(), name))
+		part := testassert.RequireValue(upload.PutPart(a.t.Context(), strings.NewReader(letterText)))
+		testassert.RequireNoError(a.t, upload.AppendParts(a.t.Context(), []client.Part{part}, io.Discard, func() {}))
+		_, err := upload.Complete(a.t.Context(), client.PutOptions{})
+		return err
+	},
+	"s3-copy": func(a *confirmationArchive, name string) error {
+		a.gateway.StoreObject(a.t, "/bucket/source", letterText)
+		return convertResponse(a.gateway.SendRequest(http.MethodPut, "/"+name, "", "X-Amz-Copy-Source: bucket/source"))
+	},
+	"s3-metadata": func(a *confirmationArchive, name string) error {
+		a.gateway.StoreObject(a.t, "/"+name, letterText)
+		return convertResponse(a.gateway.SendRequest(http.MethodPut, "/"+name, "", "X-Amz-Copy-Source: "+name, "X-Amz-Metadata-Directive: REPLACE", "X-Amz-Meta-Year: 1921"))
+	},
+	"s3-multipart": func(a *confirmationArchive, name string) error {
+		return convertResponse(a.prepareCompletion(name)())
+	},
+}
+
+// prepareCompletion uploads letterText as one part.
+func (a *confirmationArchive) prepareCompletion(name string) (complete func() harness.S3Response) {
+	path := a.gateway.CreateUpload("/" + name)
+	etag := a.gateway.StoreObject(a.t, path+"&partNumber=1", letterText).Header.Get("ETag")
+	body := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag + "</ETag></Part></CompleteMultipartUpload>"
+	return func() harness.S3Response { return a.gateway.SendRequest(http.MethodPost, path, body) }
+}
+
+func TestWriteSurvivesItsHolderOnceItReportsSuccess(t *testing.T) {
+	t.Parallel()
+	a := startConfirmationArchive(t)
+	for _, writers := range []map[string]writer{restoringWriters, otherWriters} {
+		for description, write := range writers {
+			name := "bucket/" + description
+			testassert.RequireNoError(t, write(a, name))
+			a.expectSurvival(name, []byte(letterText), a.GetHolder(name))
+		}
+	}
+}
+
+func TestLargePipeSurvivesEachHolderOnceItReportsSuccess(t *testing.T) {
+	t.Parallel()
+	a, contents := startConfirmationArchive(t), harness.GenerateSeededBytes(1, client.MaxUnchunkedSize+1)
+	command := a.NewCommand("put", "bucket/video", "-")
+	command.Stdin = bytes.NewReader(contents)
+	command.WaitForOutput().ExpectExitCode(0)
+	chunks := harness.ListChunkRecords(a.Cluster)
+	for _, chunk := range chunks {
+		if !chunk.IsProtected {
+			t.Errorf("chunk %s is unprotected after the put", chunk.Label.Object)
+		}
+	}
+	a.expectSurvival("bucket/video", contents, a.GetHolder("bucket/video"))
+	a.expectSurvival("bucket/video", contents, a.GetPeer(chunks[len(chunks)-1].GetHolder()))
+}
+
+// startWrite runs write beside the test. The result has its failure.
+func startWrite(write func() error) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- write() }()
+	return result
+}
+
+func TestWriteIsStoredAgainIfItsHolderFailsDuringTheWait(t *testing.T) {
+	t.Parallel()
+	a := startConfirmationArchive(t)
+	for description, write := range restoringWriters {
+		name, unblock := "bucket/"+description, a.blockParity()
+		result := startWrite(func() error { return write(a, name) })
+		first := a.waitForVersionAfter(name, 0)
+		a.GetPeer(first.Holder).Kill()
+		a.waitForVersionAfter(name, first.Version)
+		unblock()
+		testassert.RequireNoError(t, <-result)
+		a.expectSurvival(name, []byte(letterText), a.GetHolder(name))
+		a.StartPeer(a.GetPeer(first.Holder))
+	}
+}
+
+func TestLostChunkLeavesThePreviousVersionUnlessTheBodyCanBeReadAgain(t *testing.T) {
+	t.Parallel()
+	a := startConfirmationArchive(t)
+	archive := a.OpenClient(a.GetClientProfilePath(), client.Options{Timeout: 2 * shortTimeout})
+	previous := testassert.RequireValue(harness.PutText(t.Context(), a.Client, "bucket/video", "previous", client.PutOptions{}))
+	loseChunk := func(body io.Reader) (result <-chan error, lost protocol.Record) {
+		result = startWrite(func() error {
+			_, err := archive.Put(t.Context(), "bucket/video", body, chunkedOptions)
+			return err
+		})
+		lost = harness.WaitForChunkCount(a.Cluster, 1)[0]
+		a.GetPeer(lost.GetHolder()).Kill()
+		return result, lost
+	}
+	unblock := a.blockParity()
+	result, _ := loseChunk(io.MultiReader(strings.NewReader(letterText)))
+	if err := <-result; !errors.Is(err, client.ErrRefused) || a.StatDocument("bucket/video").Version != previous.Version {
+		t.Fatalf("the put of a stream returned %v, expected ErrRefused and the previous version", err)
+	}
+	harness.WaitForChunkCount(a.Cluster, 0)
+
+	result, lost := loseChunk(strings.NewReader(letterText))
+	a.WaitUntil("the chunk is stored again", func(context.Context) error {
+		for _, chunk := range harness.ListChunkRecords(a.Cluster) {
+			if chunk.Label.Object != lost.Label.Object {
+				return nil
+			}
+		}
+		return errors.New("there is no other chunk")
+	})
+	unblock()
+	testassert.RequireNoError(t, <-result)
+	a.expectSurvival("bucket/video", []byte(letterText), a.GetHolder("bucket/video"))
+}
+
+func TestWriteSucceedsIfAnotherReplacesOrDeletesItDuringTheWait(t *testing.T) {
+	t.Parallel()
+	a := startConfirmationArchive(t)
+	a.blockParity()
+	for name, replace := range map[string]func(name string){
+		"bucket/overwritten": func(name string) { harness.PutUnconfirmed(t, a.Client, name, []byte("later")) },
+		"bucket/deleted":     func(name string) { a.RunCommand("rm", name).ExpectExitCode(0) },
+	} {
+		result := startWrite(func() error { return otherWriters["go-put"](a, name) })
+		a.waitForVersionAfter(name, 0)
+		replace(name)
+		testassert.RequireNoError(t, <-result)
+	}
+}
+
+func TestRetryDoesNotTakeAnUnprotectedVersionForConfirmed(t *testing.T) {
+	t.Parallel()
+	a, ctx := startConfirmationArchive(t, "--timeout", shortTimeout.String()), t.Context()
+	harness.CreateCollection(t, a.Cluster, "reports")
+	options := client.Options{Timeout: shortTimeout}
+	archive, token := a.OpenClient(a.GetClientProfilePath(), options), client.NewToken()
+	depositorPath := harness.InviteToCollections(t, a.Cluster, protocol.RoleDepositor, "reports").Path
+	putWithToken := func(name string, token *client.Token) error {
+		_, err := harness.PutText(ctx, archive, name, letterText, client.PutOptions{Token: token})
+		return err
+	}
+	complete, inputPath := a.prepareCompletion("bucket/multipart"), harness.WriteInputFile(t, "letter", letterText)
+	attempts := map[string]func() error{
+		"bucket/token":      func() error { return putWithToken("bucket/token", token) },
+		"bucket/key":        func() error { return putWithToken("bucket/key", client.NewKeyedToken("key")) },
+		"bucket/invocation": func() error { return restoringWriters["s3-put"](a, "bucket/invocation") },
+		"bucket/multipart":  func() error { return convertResponse(complete()) },
+		"reports/deposit": func() error {
+			return convertOutput(a.RunCommand("put", "reports/deposit", inputPath, "--profile", depositorPath, "--timeout", shortTimeout.String()))
+		},
+	}
+	expectedTexts := map[string]string{"bucket/invocation": "OutcomeUnknown", "bucket/multipart": "OutcomeUnknown", "reports/deposit": "exit code 5"}
+	unblock, versions := a.blockParity(), map[string]client.Version{}
+	for range 2 {
+		results := map[string]<-chan error{}
+		for name, attempt := range attempts {
+			results[name] = startWrite(attempt)
+		}
+		for name, result := range results {
+			harness.ExpectOutputText(t, fmt.Sprint(<-result), client.ErrUnconfirmed.Error(), "custody status", expectedTexts[name])
+			versions[name] = testcluster.ParseJSON[struct{ Version client.Version }](a.RunCommand("stat", "--json", name).ExpectExitCode(0)).Version
+		}
+	}
+	if _, isApplied, err := archive.ResolvePut(ctx, "bucket/token", token); !isApplied || !errors.Is(err, client.ErrUnconfirmed) || !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("ResolvePut returned %t and %v, expected true and ErrUnconfirmed", isApplied, err)
+	}
+	unblock()
+	for name, attempt := range attempts {
+		a.WaitUntil("a retry of "+name+" succeeds", func(context.Context) error { return attempt() })
+		record := testcluster.ParseJSON[struct {
+			Version     client.Version
+			IsProtected bool `json:"is_protected"`
+		}](a.RunCommand("stat", "--json", name))
+		if record.Version != versions[name] || !record.IsProtected {
+			t.Errorf("%s has the record %+v, expected the protected version %d", name, record, versions[name])
+		}
+	}
+}
+
+func TestRcloneMoveKeepsTheSourceOfAnEqualButUnprotectedDocument(t *testing.T) {
+	t.Parallel()
+	rclone, a := harness.FindTool(t, "rclone"), startConfirmationArchive(t, "--timeout", shortTimeout.String())
+	configPath, unblock := a.gateway.WriteConfig("rclone"), a.blockParity()
+	moves := map[string]func() error{}
+	for directory, flags := range map[string][]string{"by-time": nil, "by-checksum": {"--checksum"}} {
+		path := harness.WriteInputFile(t, "letter", letterText)
+		a.RunCommand("import", filepath.Dir(path), "bucket/"+directory, "--no-wait").ExpectExitCode(0)
+		arguments := append([]string{"move", filepath.Dir(path), "custody:bucket/" + directory, "--config", configPath, "--retries", "1", "--low-level-retries", "1"}, flags...)
+		moves[path] = func() error {
+			_, err := a.gateway.TryTool(nil, rclone, arguments...)
+			return err
+		}
+	}
+	results := map[string]<-chan error{}
+	for path, move := range moves {
+		results[path] = startWrite(move)
+	}
+	for path, result := range results {
+		err := <-result
+		if _, statErr := os.Stat(path); err == nil || statErr != nil {
+			t.Fatalf("rclone returned %v, and the source has the error %v, expected a failure that keeps it", err, statErr)
+		}
+	}
+	download := t.TempDir()
+	harness.PutUnconfirmed(t, a.Client, "bucket/download/letter", []byte(letterText))
+	a.gateway.RunTool(nil, rclone, "copy", "custody:bucket/download/letter", download, "--config", configPath)
+	harness.ExpectFileTree(t, download, testcluster.Documents{"letter": []byte(letterText)})
+	unblock()
+	for path, move := range moves {
+		a.WaitUntil("rclone moves "+path, func(context.Context) error { return move() })
+	}
+}
+
+// loseDeposit imports one file as the depositor of a collection, and destroys its holder before its parity.
+func loseDeposit(t *testing.T) (output testcluster.Output, runImport func() testcluster.Output) {
+	a := startConfirmationArchive(t)
+	harness.CreateCollection(t, a.Cluster, "reports")
+	profilePath := harness.InviteToCollections(t, a.Cluster, protocol.RoleDepositor, "reports").Path
+	arguments := []string{"import", filepath.Dir(harness.WriteInputFile(t, "letter", letterText)), "reports", "--profile", profilePath}
+	unblock, command := a.blockParity(), a.NewCommand(arguments...)
+	testassert.RequireNoError(t, command.Start())
+	stat := harness.WaitForExitCode(t, a.Cluster, 0, "stat", "--json", "reports/letter")
+	harness.DestroyPeers(a.Cluster, a.GetPeer(testcluster.ParseJSON[struct{ Holder protocol.PeerID }](stat).Holder))
+	unblock()
+	return command.WaitForOutput(), func() testcluster.Output { return a.RunCommand(arguments...) }
+}
+
+func TestImportOfADepositorNamesTheFilesThatItHasLost(t *testing.T) {
+	t.Parallel()
+	output, _ := loseDeposit(t)
+	harness.ExpectOutputText(t, output.ExpectExitCode(4).Stderr, "letter: its holder failed before parity protected it", "keep the file")
+}
+
+func TestKnownIssueDepositorCannotStoreALostDocumentAgain(t *testing.T) {
+	t.Parallel()
+	_, runImport := loseDeposit(t)
+	testassert.ExpectKnownIssue(t, convertOutput(runImport()))
+}
+
+func TestCallBeforeTheFirstViewKnowsOfChunksAndParity(t *testing.T) {
+	t.Parallel()
+	a := startConfirmationArchive(t)
+	info := testassert.RequireValue(harness.PutText(t.Context(), a.Client, "bucket/letter", letterText, client.PutOptions{}))
+	for description, call := range map[string]func(*client.Client) error{
+		"AwaitProtection": func(archive *client.Client) error { return archive.AwaitProtection(t.Context(), info) },
+		"BeginUpload": func(archive *client.Client) error {
+			_, err := archive.BeginUpload(t.Context(), "bucket/video")
+			return err
+		},
+		"UsesParity": func(archive *client.Client) error {
+			if !archive.UsesParity() {
+				return errors.New("the result is false")
+			}
+			return nil
+		},
+	} {
+		if err := client.OpenAndRun(t.Context(), a.GetClientProfilePath(), client.Options{}, call); err != nil {
+			t.Errorf("%s failed inside OpenAndRun: %v", description, err)
+		}
+	}
+}
