@@ -22,7 +22,7 @@ func newGetCommand(app *application) *cobra.Command {
 		Short: "Read one document",
 		Long: `Write the latest version of NAME to FILE, or to stdout if FILE is -.
 FILE gets mode 0600, and is unchanged if the command fails. The same command resumes an interrupted download of a document above 64 MiB.
-With stdout and --json, the report of a success goes to stderr; check the exit code before you use the output.`,
+With stdout and --json, the report or the error goes to stderr; check the exit code before you use the output.`,
 		Example: "  custody get letters/1921/june.pdf june.pdf",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -56,6 +56,10 @@ func parseByteRange(text string) (offset, length int64, err error) {
 
 // runGet locates the document while it is still connecting.
 func runGet(ctx context.Context, app *application, options filetree.DownloadOptions, path string) error {
+	writesToStdout := path == standardStream || isFileOfStream(path, app.stdout.Writer)
+	if writesToStdout { // Its reader would take the report of an error for the document.
+		app.stdout.isUsed.Store(true)
+	}
 	if err := client.ValidateName(options.Name); err != nil {
 		return err
 	}
@@ -66,7 +70,7 @@ func runGet(ctx context.Context, app *application, options filetree.DownloadOpti
 	clientOptions := client.Options{Timeout: app.getTimeout(client.DefaultTimeout), GetPassphrase: app.getPassphraseSource(profilePath)}
 	return client.OpenAndRun(ctx, profilePath, clientOptions, func(archive *client.Client) (err error) {
 		switch {
-		case path == standardStream || isFileOfStream(path, app.stdout.Writer):
+		case writesToStdout:
 			err = runGetToStream(ctx, app, archive, options, app.stdout, app.stderr)
 		case isFileOfStream(path, app.stderr):
 			err = runGetToStream(ctx, app, archive, options, app.stderr, app.stdout)

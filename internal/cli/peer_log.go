@@ -8,8 +8,9 @@ import (
 	"strings"
 )
 
-// timePattern matches the start of a time as RFC 3339 or time.Time.String prints it, which has the form of a name with a port.
-var timePattern = regexp.MustCompile(`\d{4}-\d\d-\d\d[T ][\d:.+-]+`)
+// timePattern matches the times that have the form of a name with a port: the start of one
+// as RFC 3339 or time.Time.String prints it, and the validated value of active_hours.
+var timePattern = regexp.MustCompile(`\d{4}-\d\d-\d\d[T ][\d:.+-]+|active_hours is "[^"]*"`)
 
 // addressPattern matches timePattern, and the forms in which package net prints a host: a failed lookup,
 // a rejected address, IPv4, bracketed IPv6, bare IPv6, and a name with a port.

@@ -35,3 +35,11 @@ func TestPeerLogRedactsAddressesInErrors(t *testing.T) {
 		}
 	}
 }
+
+func TestLogKeepsTheActiveHours(t *testing.T) {
+	var log strings.Builder
+	(&application{stderr: &log}).createLogger(slog.LevelInfo).Info("pausing", "reason", `active_hours is "22:00-07:00, 9:30am to 1:15pm" on ada:7100`)
+	if expected := `22:00-07:00, 9:30am to 1:15pm\" on [address]`; !strings.Contains(log.String(), expected) {
+		t.Errorf("the log is %q, expected %q in it", log.String(), expected)
+	}
+}

@@ -63,3 +63,13 @@ func TestFIFOWithoutACounterpartTimesOut(t *testing.T) {
 		harness.ExpectOutputText(t, cluster.RunCommand(verb, "b/a", path, "--timeout", "5s").ExpectExitCode(4).Stderr, "other end")
 	}
 }
+
+func TestGetWritesNoErrorIntoTheStreamOfTheDocument(t *testing.T) {
+	t.Parallel()
+	for _, path := range []string{"-", "/dev/stdout"} {
+		output := testcluster.NewCommand(t, "get", "b/a", path, "--json", "--profile", os.DevNull).WaitForOutput()
+		if harness.ExpectOutputText(t, output.Stderr, `{"error":`); output.Stdout != "" || output.ExitCode == 0 {
+			t.Errorf("get to %s exited with %d and wrote %q, expected a failure and no byte", path, output.ExitCode, output.Stdout)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -173,7 +174,7 @@ func TestHolderWithLostDiskRefusesAndListsWhatItLost(t *testing.T) {
 		})
 		replacements := testcluster.Documents{}
 		for _, name := range lostNames {
-			if code := c.RunCommand("get", name, "-", "--json").ExpectExitCode(4).GetErrorCode(); code != "missing" {
+			if code := c.RunCommand("get", name, os.DevNull, "--json").ExpectExitCode(4).GetErrorCode(); code != "missing" {
 				t.Errorf("get %s failed with code %q, expected missing", name, code)
 			}
 			replacements[name] = documents[name]
