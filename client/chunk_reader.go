@@ -1,10 +1,10 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
@@ -120,11 +120,47 @@ type chunkReader struct {
 	hasDecoded bool
 }
 
+// fetchReadSize is one sealed package. On a slow link, which many fetches share, a larger read could outlast the timeout of the consumer.
+const fetchReadSize = 64 << 10
+
+// chunkFetch is also the io.Reader of its bytes, which yields them as they arrive, and ends early after a failure.
 type chunkFetch struct {
-	buffer     *chunkBuffer
-	ended      chan struct{} // Closed once the fields below are set.
-	size       int64
-	hasDecoded bool
+	buffer      *chunkBuffer
+	plaintext   []byte // The fetch sets it before size, and writes only beyond size.
+	size        atomic.Int64
+	grown       chan struct{} // Has an element if size may have grown.
+	ended       chan struct{} // Closed once size and hasDecoded are final.
+	hasDecoded  bool
+	yieldedSize int64
+}
+
+func (f *chunkFetch) receiveBytes(source io.Reader, length int64) (err error) {
+	f.plaintext = f.buffer.getMemory().GetPlaintext()[:length]
+	for size := int64(0); size < length && err == nil; {
+		var count int
+		count, err = source.Read(f.plaintext[size:min(size+fetchReadSize, length)])
+		size = f.size.Add(int64(count))
+		select {
+		case f.grown <- struct{}{}:
+		default:
+		}
+	}
+	return err
+}
+
+func (f *chunkFetch) Read(buffer []byte) (int, error) {
+	for f.size.Load() == f.yieldedSize {
+		select {
+		case <-f.grown:
+		case <-f.ended:
+			if f.size.Load() == f.yieldedSize {
+				return 0, io.EOF
+			}
+		}
+	}
+	count := copy(buffer, f.plaintext[f.yieldedSize:f.size.Load()])
+	f.yieldedSize += int64(count)
+	return count, nil
 }
 
 func newChunkReader(ctx context.Context, source chunkSource, spans []chunkSpan) *chunkReader {
@@ -180,8 +216,7 @@ func (r *chunkReader) openFirstSpan() (err error) {
 	}
 	r.startFetches()
 	if fetch := r.fetches[0]; fetch != nil {
-		<-fetch.ended
-		r.current, r.hasDecoded = bytes.NewReader(fetch.buffer.getMemory().GetPlaintext()[:fetch.size]), r.hasDecoded || fetch.hasDecoded
+		r.current = fetch
 	} else if r.stream, err = r.openSpan(r.ctx, r.spans[0]); err == nil {
 		r.current = unwrappedReader{r.stream}
 	}
@@ -194,6 +229,7 @@ func (r *chunkReader) closeFirstSpan() {
 	}
 	if len(r.fetches) > 0 && r.fetches[0] != nil {
 		<-r.fetches[0].ended
+		r.hasDecoded = r.hasDecoded || r.fetches[0].hasDecoded
 		r.fetches[0].buffer.releaseBuffer(true)
 		r.fetches[0] = nil
 	}
@@ -202,7 +238,7 @@ func (r *chunkReader) closeFirstSpan() {
 
 func (r *chunkReader) startFetches() {
 	for len(r.fetches) < len(r.spans) {
-		fetch, span := &chunkFetch{buffer: r.quota.tryAcquireShared(), ended: make(chan struct{})}, r.spans[len(r.fetches)]
+		fetch, span := &chunkFetch{buffer: r.quota.tryAcquireShared(), grown: make(chan struct{}, 1), ended: make(chan struct{})}, r.spans[len(r.fetches)]
 		if fetch.buffer == nil {
 			return
 		}
@@ -210,10 +246,7 @@ func (r *chunkReader) startFetches() {
 		r.queueFetch(func() {
 			defer close(fetch.ended)
 			// The stream that follows a failure reports it.
-			fetch.hasDecoded, _ = r.copySpan(r.ctx, span, func(plaintext io.Reader) (err error) {
-				fetch.size, err = fillBuffer(plaintext, fetch.buffer.getMemory().GetPlaintext()[:span.Length])
-				return err
-			})
+			fetch.hasDecoded, _ = r.copySpan(r.ctx, span, func(plaintext io.Reader) error { return fetch.receiveBytes(plaintext, span.Length) })
 		})
 	}
 }
@@ -247,14 +280,28 @@ func (r *chunkReader) Close() error {
 	return nil
 }
 
+// progressClock tells when a job has last made progress. It is safe for concurrent use, and takes each write for progress.
+type progressClock struct{ progressedAt atomic.Pointer[time.Time] }
+
+func (c *progressClock) recordProgress() { c.progressedAt.Store(new(time.Now())) }
+
+func (c *progressClock) getIdleDuration() time.Duration { return time.Since(*c.progressedAt.Load()) }
+
+func (c *progressClock) Write(data []byte) (int, error) {
+	c.recordProgress()
+	return len(data), nil
+}
+
 // verifySpans reads every span, whichever fail. Holders that are away cost one timeout together.
+// It stops once neither a byte nor a final answer has arrived for that long, as on a dead link.
 func (r *chunkReader) verifySpans() error {
-	failures := make([]error, len(r.spans))
-	for deadline := time.Now().Add(r.client.options.Timeout); ; {
-		var isIncomplete, hasProgressed atomic.Bool
+	failures, timeout := make([]error, len(r.spans)), r.client.options.Timeout
+	var clock progressClock
+	for clock.recordProgress(); ; {
+		var isIncomplete atomic.Bool
 		concurrency.VisitIndexes(context.WithoutCancel(r.ctx), len(r.spans), maxReadChunkCount, func(index int) {
 			span := r.spans[index]
-			if span.Length == 0 || failures[index] != nil && (!mayBeTransient(failures[index]) || time.Now().After(deadline)) {
+			if span.Length == 0 || failures[index] != nil && !mayBeTransient(failures[index]) {
 				return
 			}
 			slot, err := r.quota.acquireBuffer(r.ctx) // It bounds the streams of many documents together.
@@ -263,29 +310,40 @@ func (r *chunkReader) verifySpans() error {
 				return
 			}
 			defer slot.releaseBuffer(true)
+			if clock.getIdleDuration() > timeout {
+				isIncomplete.Store(true)
+				return
+			}
 			source := r.chunkSource
 			source.noWait = failures[index] == nil
 			_, err = source.copySpan(r.ctx, span, func(plaintext io.Reader) error {
-				_, err := copyPooled(io.Discard, plaintext)
+				_, err := io.CopyBuffer(&clock, plaintext, make([]byte, fetchReadSize))
 				return err
 			})
-			if failures[index] = r.explainFailure(r.ctx, span, err); err == nil {
+			switch failures[index] = r.explainFailure(r.ctx, span, err); {
+			case err == nil:
 				r.spans[index].Length = 0
-				hasProgressed.Store(true)
-			} else if mayBeTransient(failures[index]) {
+			case mayBeTransient(failures[index]):
 				isIncomplete.Store(true)
+			default:
+				clock.recordProgress()
 			}
 		})
-		if hasProgressed.Load() {
-			deadline = time.Now().Add(r.client.options.Timeout)
-		}
-		if !isIncomplete.Load() || r.client.checkActive(r.ctx) != nil || concurrency.SleepFor(r.ctx, chunkRetryDelay) != nil {
+		if !isIncomplete.Load() || clock.getIdleDuration() > timeout || r.client.checkActive(r.ctx) != nil || concurrency.SleepFor(r.ctx, chunkRetryDelay) != nil {
 			break
 		}
 	}
+	untriedCount := 0
 	var damage rangeDamage
 	for index, failure := range failures {
 		damage.addFailure(r.spans[index].ByteRange, failure)
+		if failure == nil && r.spans[index].Length > 0 {
+			untriedCount++
+		}
 	}
-	return addContextError(r.ctx, newRangeError(damage.ranges, damage.cause))
+	err := newRangeError(damage.ranges, damage.cause)
+	if untriedCount > 0 {
+		err = fmt.Errorf("%d chunks are unchecked, because none has arrived for %s: %w", untriedCount, timeout, cmp.Or(err, error(protocol.NewError(CodeUnreachable, "no holder has answered"))))
+	}
+	return addContextError(r.ctx, err)
 }

@@ -45,7 +45,14 @@ func (b *backend) UploadPart(ctx context.Context, _, _ string, id gofakes3.Uploa
 		upload.HasForeignPart.Store(true)
 	}
 	// gofakes3 ends body after size bytes. Reading the rest of the request verifies its trailer.
-	part, err := upload.WritePart(ctx, number, size, io.MultiReader(body, current.body, endSignal(current.response.startInterimResponses)))
+	body = io.MultiReader(body, current.body, endSignal(current.response.startInterimResponses))
+	stopDraining := func() {}
+	if current.operation == uploadPart { // The body of a copy comes from the archive.
+		drained := b.drainBody(body, size)
+		body, stopDraining = drained, drained.stopDraining
+	}
+	part, err := upload.WritePart(ctx, number, size, body)
+	stopDraining()
 	return formatPartETag(part), current.convertError(err)
 }
 

@@ -31,7 +31,9 @@ func (b *backend) PutObject(ctx context.Context, _, _ string, headers map[string
 		digest = attributes.MD5
 		return recordChecksum(current.body)(attributes)
 	}
-	info, err := b.storeObject(ctx, io.MultiReader(current.body, endSignal(current.response.startInterimResponses)), options)
+	body := b.drainBody(io.MultiReader(current.body, endSignal(current.response.startInterimResponses)), options.ExpectedSize)
+	info, err := b.storeObject(ctx, body, options)
+	body.stopDraining()
 	if err == nil {
 		current.etag, err = checkStoredBody(&info, digest)
 	}
