@@ -5566,6 +5566,86 @@ func (z *DiscardVersions) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *DisperseShards) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
+	for za0001 := range z.Copies {
+		o, err = z.Copies[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DisperseShards) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies")
+			return
+		}
+		if cap(z.Copies) >= int(zb0003) {
+			z.Copies = (z.Copies)[:zb0003]
+		} else {
+			z.Copies = make([]CopyRef, zb0003)
+		}
+		for za0001 := range z.Copies {
+			bts, err = z.Copies[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copies", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DisperseShards) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Copies {
+		s += z.Copies[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Dispute) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -8444,6 +8524,124 @@ func (z HandoffFailure) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *HandoffRefusal) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Indexes)))
+	for za0001 := range z.Indexes {
+		o = msgp.AppendInt(o, z.Indexes[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.BelowTarget)))
+	for za0002 := range z.BelowTarget {
+		o = msgp.AppendUint64(o, uint64(z.BelowTarget[za0002]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unprotected)))
+	for za0003 := range z.Unprotected {
+		o = msgp.AppendUint64(o, uint64(z.Unprotected[za0003]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HandoffRefusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Indexes")
+			return
+		}
+		if cap(z.Indexes) >= int(zb0002) {
+			z.Indexes = (z.Indexes)[:zb0002]
+		} else {
+			z.Indexes = make([]int, zb0002)
+		}
+		for za0001 := range z.Indexes {
+			z.Indexes[za0001], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Indexes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BelowTarget")
+			return
+		}
+		if cap(z.BelowTarget) >= int(zb0003) {
+			z.BelowTarget = (z.BelowTarget)[:zb0003]
+		} else {
+			z.BelowTarget = make([]PeerID, zb0003)
+		}
+		for za0002 := range z.BelowTarget {
+			{
+				var zb0004 uint64
+				zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "BelowTarget", za0002)
+					return
+				}
+				z.BelowTarget[za0002] = PeerID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unprotected")
+			return
+		}
+		if cap(z.Unprotected) >= int(zb0005) {
+			z.Unprotected = (z.Unprotected)[:zb0005]
+		} else {
+			z.Unprotected = make([]PeerID, zb0005)
+		}
+		for za0003 := range z.Unprotected {
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unprotected", za0003)
+					return
+				}
+				z.Unprotected[za0003] = PeerID(zb0006)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HandoffRefusal) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Indexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.BelowTarget) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Unprotected) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z HeldTransfer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -10773,8 +10971,8 @@ func (z *ListCopies) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListRecords) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendBytes(o, []byte(z.Prefix))
 	o = msgp.AppendBool(o, z.Shallow)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
@@ -10794,6 +10992,7 @@ func (z *ListRecords) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.MaxRecordCount)
 	o = msgp.AppendBool(o, z.ListsUnreadable)
 	o = msgp.AppendString(o, string(z.Scope))
+	o = msgp.AppendBool(o, z.ListsDependent)
 	return
 }
 
@@ -10956,6 +11155,14 @@ func (z *ListRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ListsDependent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListsDependent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10970,7 +11177,7 @@ func (z *ListRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRecords) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len([]byte(z.Prefix)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ExcludedHolders) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Subdirectories) * (msgp.Uint32Size)) + msgp.IntSize + msgp.BoolSize + msgp.StringPrefixSize + len(string(z.Scope))
+	s = 1 + msgp.BytesPrefixSize + len([]byte(z.Prefix)) + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ExcludedHolders) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Subdirectories) * (msgp.Uint32Size)) + msgp.IntSize + msgp.BoolSize + msgp.StringPrefixSize + len(string(z.Scope)) + msgp.BoolSize
 	return
 }
 
@@ -13855,10 +14062,72 @@ func (z ParityObstacle) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ParityPolicy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.TargetTolerance)
+	o = msgp.AppendBool(o, z.IsOff)
+	o = msgp.AppendBool(o, z.IsFull)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ParityPolicy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.TargetTolerance, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TargetTolerance")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsOff, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsOff")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFull, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ParityPolicy) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ParitySnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Stripes)))
 	for za0001 := range z.Stripes {
 		o, err = z.Stripes[za0001].MarshalMsg(o)
@@ -13887,6 +14156,11 @@ func (z *ParitySnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.DerivedByteCount)
 	o = msgp.AppendUint64(o, uint64(z.LastErasure))
 	o = msgp.AppendBool(o, z.AcceptsUnrecovered)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.Policy.TargetTolerance)
+	o = msgp.AppendBool(o, z.Policy.IsOff)
+	o = msgp.AppendBool(o, z.Policy.IsFull)
 	return
 }
 
@@ -13998,6 +14272,48 @@ func (z *ParitySnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Policy")
+			return
+		}
+		for zb0006 > 0 {
+			z.Policy.TargetTolerance, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Policy", "TargetTolerance")
+				return
+			}
+			if zb0006--; zb0006 == 0 {
+				break
+			}
+			z.Policy.IsOff, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Policy", "IsOff")
+				return
+			}
+			if zb0006--; zb0006 == 0 {
+				break
+			}
+			z.Policy.IsFull, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Policy", "IsFull")
+				return
+			}
+			if zb0006--; zb0006 == 0 {
+				break
+			}
+			for ; zb0006 > 0; zb0006-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14024,7 +14340,7 @@ func (z *ParitySnapshot) Msgsize() (s int) {
 	for za0003 := range z.FormerHolders {
 		s += z.FormerHolders[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -15485,8 +15801,8 @@ func (z *PrepareDerivation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareHandoff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Attempt.Boot)
@@ -15513,6 +15829,7 @@ func (z *PrepareHandoff) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.AbortedIndexes {
 		o = msgp.AppendInt(o, z.AbortedIndexes[za0003])
 	}
+	o = msgp.AppendUint8(o, uint8(z.Spread))
 	return
 }
 
@@ -15642,6 +15959,18 @@ func (z *PrepareHandoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0007 uint8
+			zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spread")
+				return
+			}
+			z.Spread = SpreadLevel(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15664,7 +15993,7 @@ func (z *PrepareHandoff) Msgsize() (s int) {
 	for za0002 := range z.Labels {
 		s += z.Labels[za0002].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.AbortedIndexes) * (msgp.IntSize))
+	s += msgp.ArrayHeaderSize + (len(z.AbortedIndexes) * (msgp.IntSize)) + msgp.Uint8Size
 	return
 }
 
@@ -18633,16 +18962,17 @@ func (z RelayLegDemand) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReleaseParity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendBytes(o, (z.Copies[za0001].Object)[:])
-		o = msgp.AppendUint64(o, uint64(z.Copies[za0001].Transfer))
-		o = msgp.AppendUint64(o, uint64(z.Copies[za0001].Version))
+		o, err = z.Copies[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies", za0001)
+			return
+		}
 	}
+	o = msgp.AppendBool(o, z.IsEvacuation)
 	return
 }
 
@@ -18667,53 +18997,19 @@ func (z *ReleaseParity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Copies = make([]CopyRef, zb0002)
 		}
 		for za0001 := range z.Copies {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Copies[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Copies", za0001)
 				return
 			}
-			for zb0003 > 0 {
-				bts, err = msgp.ReadExactBytes(bts, (z.Copies[za0001].Object)[:])
-				if err != nil {
-					err = msgp.WrapError(err, "Copies", za0001, "Object")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				{
-					var zb0004 uint64
-					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Copies", za0001, "Transfer")
-						return
-					}
-					z.Copies[za0001].Transfer = TransferID(zb0004)
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				{
-					var zb0005 uint64
-					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Copies", za0001, "Version")
-						return
-					}
-					z.Copies[za0001].Version = Version(zb0005)
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsEvacuation, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsEvacuation")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -18732,7 +19028,11 @@ func (z *ReleaseParity) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReleaseParity) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Copies) * (25 + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Copies {
+		s += z.Copies[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -20833,6 +21133,88 @@ func (z *SetMonitors) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *SetParityPolicy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.Policy.TargetTolerance)
+	o = msgp.AppendBool(o, z.Policy.IsOff)
+	o = msgp.AppendBool(o, z.Policy.IsFull)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SetParityPolicy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Policy")
+			return
+		}
+		for zb0002 > 0 {
+			z.Policy.TargetTolerance, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Policy", "TargetTolerance")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Policy.IsOff, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Policy", "IsOff")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Policy.IsFull, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Policy", "IsFull")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SetParityPolicy) Msgsize() (s int) {
+	s = 1 + 1 + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z SettingSet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -21289,6 +21671,34 @@ func (z *Splice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Splice) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SpreadLevel) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SpreadLevel) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = SpreadLevel(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SpreadLevel) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

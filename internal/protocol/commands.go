@@ -38,6 +38,8 @@ type PrepareHandoff struct {
 	// AbortedIndexes also admits those of Copies that an aborted handoff has created, because the holder of the listed copy does not verify it.
 	// Only the leader sets it, and only from FormatVersioned on. Sorted.
 	AbortedIndexes []int
+	// Spread lets the leader reply with a HandoffRefusal. Apply ignores it.
+	Spread SpreadLevel
 }
 
 // StoreItem is one object of a PrepareStore.

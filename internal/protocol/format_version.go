@@ -53,7 +53,7 @@ func (v FormatVersion) CheckSupport() error {
 
 // since makes a message need a version. A leader proposes such a command only in a group with that version,
 // and a peer's reactor sends such a request only to a peer that supports it.
-func (r registration) since(version FormatVersion) registration { //nolint:unparam // Only one version follows FormatBase so far.
+func (r registration) since(version FormatVersion) registration {
 	r.format = version
 	return r
 }

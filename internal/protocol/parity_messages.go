@@ -21,6 +21,9 @@ var parityRegistrations = []registration{
 	register[Protection](189, noRoles).since(FormatVersioned),
 	register[ClearFormerHolder](192, noRoles).since(FormatVersioned),
 	register[CheckFormerCopies](193, RolePeer).since(FormatVersioned),
+	register[SetParityPolicy](194, noRoles).since(FormatTolerance),
+	register[HandoffRefusal](195, noRoles).since(FormatTolerance),
+	register[DisperseShards](196, RolePeer).since(FormatTolerance),
 	register[ReleaseParity](201, RolePeer).since(FormatVersioned),
 }
 
@@ -53,8 +56,47 @@ type RemoveParity struct {
 }
 
 // ReleaseParity gives up parity objects that the caller cannot hand off, and has no space or no time to keep. The reply is Done.
-// The ledger skips one that an unavailable member still needs.
+// The ledger skips one that a member needs to stay protected.
 type ReleaseParity struct {
+	Copies []CopyRef // At most MaxCopyRefCount.
+	// IsEvacuation makes the ledger skip only those that a member needs to stay readable. The leader sets it.
+	IsEvacuation bool
+}
+
+// ParityPolicy is what the rules for stripes need of the directory and the settings. The log has it, so that every replica decides alike.
+type ParityPolicy struct {
+	// TargetTolerance is the number of holders whose loss each document should survive. It is zero if too few peers are enrolled for any.
+	TargetTolerance int
+	IsOff           bool // The setting is off, so no write waits for parity.
+	IsFull          bool // No peer has space for the fill that a write awaits.
+}
+
+// SetParityPolicy replaces the ParityPolicy of the group. Only the leader proposes it. The reply is Done.
+type SetParityPolicy struct {
+	Policy ParityPolicy
+}
+
+// SpreadLevel is the tolerance that a handoff must leave to the stripes of its copies.
+type SpreadLevel uint8
+
+// The levels. A sender falls back to a lower one only if no receiver of the higher one is reachable.
+const (
+	SpreadUnchecked SpreadLevel = iota
+	SpreadProtected             // A tolerance of 1.
+	SpreadTarget                // ParityPolicy.TargetTolerance.
+)
+
+// HandoffRefusal is the reply to a PrepareHandoff whose receiver has too many shards of some stripes. Nothing was logged.
+type HandoffRefusal struct {
+	Indexes []int // Of the refused copies, ascending. The others may go to that receiver.
+	// BelowTarget and Unprotected are the receivers that SpreadTarget and SpreadProtected refuse for the first of those copies.
+	BelowTarget, Unprotected []PeerID
+}
+
+// DisperseShards asks a holder to hand off copies now, because it has too many shards of their stripes.
+// Only a witness of Group may send it. The reply is Done, whether or not a handoff starts.
+type DisperseShards struct {
+	Group  GroupID
 	Copies []CopyRef // At most MaxCopyRefCount.
 }
 
@@ -87,6 +129,7 @@ func (*PrepareDerivation) markCommand() {}
 func (*ReleaseParity) markCommand()     {}
 func (*RemoveParity) markCommand()      {}
 func (*MarkHolders) markCommand()       {}
+func (*SetParityPolicy) markCommand()   {}
 
 // StartDerivation tells the encoder that a transfer is prepared. It is only a hint, which GetDerivation confirms. The reply is Done.
 type StartDerivation struct {
@@ -187,10 +230,10 @@ type ProtectionState uint8
 
 // The states.
 const (
-	ProtectionPending  ProtectionState = iota // It is in no established stripe that decodes without any one of its holders.
+	ProtectionPending  ProtectionState = iota // It is in no established stripe whose available shards keep it readable without any one holder.
 	ProtectionComplete                        // It is in such a stripe.
 	ProtectionReplaced                        // It was deleted or overwritten.
-	ProtectionStranded                        // It is pending, and its copy is damaged, or its holder is revoked or missing.
+	ProtectionStranded                        // It cannot be decoded, and its copy is damaged, or its holder is revoked or missing.
 )
 
 // ParityObstacle is the reason why a group protects no further document.
@@ -198,11 +241,12 @@ type ParityObstacle uint8
 
 // The obstacles.
 const (
-	ObstacleNone        ParityObstacle = iota
-	ObstacleOff                        // The setting is off.
-	ObstacleFormat                     // The group awaits 'custody upgrade finalize'.
-	ObstacleTooFewPeers                // So few peers take parity that one of them can have too much of a stripe.
-	ObstacleNoSpace                    // The encoders refuse new parity for lack of storage.
+	ObstacleNone          ParityObstacle = iota
+	ObstacleOff                          // The setting is off.
+	ObstacleFormat                       // The group awaits 'custody upgrade finalize'.
+	ObstacleTooFewPeers                  // So few peers are enrolled, absent ones included, that no protection is promised.
+	ObstacleNoSpace                      // The encoders refuse new parity for lack of storage.
+	ObstacleAbsentHolders                // Enough peers are enrolled, but too few holders are present for a new stripe.
 )
 
 // Protection is the reply to AwaitProtection, after a ReadIndex round.

@@ -106,7 +106,7 @@ type ListRecords struct {
 	MaxHoldDuration time.Duration
 	// IncludesParity also lists the parity objects, unless Prefix is set.
 	IncludesParity bool
-	// ExcludedHolders applies to Record.IsDecodable as GetGroupStatus.ExcludedHolders does to the counts.
+	// ExcludedHolders applies to Record.IsDecodable and Record.IsProtected as GetGroupStatus.ExcludedHolders does to the counts.
 	ExcludedHolders []PeerID
 	// Subdirectories, unless empty, selects the records below those directories in Prefix. It is sorted, and has at most MaxSubdirectoryCount elements.
 	// The caller must filter the reply, because hashes collide and a leader of FormatBase ignores the field.
@@ -117,6 +117,8 @@ type ListRecords struct {
 	ListsUnreadable bool
 	// Scope selects the objects of some collections. The leader replaces it by the caller's, if that has one.
 	Scope Scope
+	// ListsDependent narrows ListsUnreadable to the documents that the loss of ExcludedHolders would make unreadable, for now or for good.
+	ListsDependent bool
 }
 
 // MaxSubdirectoryCount is the largest length of ListRecords.Subdirectories.

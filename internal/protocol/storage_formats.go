@@ -72,6 +72,7 @@ type ParitySnapshot struct {
 	LastErasure      Position // Of the last entry that has erased a key, or zero.
 	// AcceptsUnrecovered means that this generation has applied RecordProgress.AcceptsDecoded.
 	AcceptsUnrecovered bool
+	Policy             ParityPolicy // Zero before FormatTolerance.
 }
 
 // StoredStripe is the replicated state of one stripe.

@@ -75,7 +75,7 @@ var ledgerMutations = []mutation{
 	},
 	{
 		name: "precondition not checked at commit", file: "core/ledger/writes.go",
-		original: "item, target)); code != protocol.CodeOK {", replacement: "item, target)); code == protocol.CodeInternal {",
+		original: "(l, pending, item, target); code != protocol.CodeOK {", replacement: "(l, pending, item, target); code == protocol.CodeSuperseded && target.Label.Version > label.Version {",
 	},
 	{
 		name: "recovery treats unknown copies as obsolete", file: "core/ledger/queries.go", tests: "Recovery",

@@ -22,12 +22,12 @@ var repairMutations = []mutation{
 		original: "JobFill, h.blocked != 0,", replacement: "JobFill, false,",
 	},
 	{
-		name: "write guard counts shards instead of holders", file: "core/ledger/stripes/protection.go", tests: "UnnoticedLossesOfHolders",
-		original: "return shards.surplusCount >= 0", replacement: "return true",
+		name: "write guard counts shards instead of holders", file: "core/ledger/stripes/writes.go", tests: "UnnoticedLossesOfHolders",
+		original: "margin{min(g.table.policy.TargetTolerance, before.remainingTolerance), unnoticedLossCount, soundSpareCount, noLimit}", replacement: "margin{noLimit, noLimit, unnoticedLossCount, noLimit}",
 	},
 	{
 		name: "parity is released beside a silent holder", file: "core/witness/parity_release.go", tests: "ReleasedParityBeside",
-		original: "case len(failed) > 0:", replacement: "case false:",
+		original: "if len(failed) > 0 {", replacement: "if false {",
 	},
 	{
 		name: "compaction replaces its own stripes", file: "core/repairplan/packing.go", tests: "RestripingEnds",

@@ -40,24 +40,36 @@ var stripeMutations = []mutation{
 		original: "s.FilledSlots == s.UsedSlots && s.EncoderRows == 0", replacement: "s.IsEncoded",
 	},
 	{
-		name: "rows on one encoder count as spares", file: "core/ledger/stripes/stripe.go", unitPackage: ledgerPackage, tests: "StripeIsEstablished",
-		original: " && !slices.Contains(encoders, encoder)", replacement: " && !slices.Contains(encoders, 0)",
+		name: "rows on one encoder count as spares in format 1", file: "core/ledger/stripes/format1.go", unitPackage: ledgerPackage, tests: "EndangersOtherMembers",
+		original: "!slices.Contains(encoders, encoder)", replacement: "!slices.Contains(encoders, 0)",
 	},
 	{
-		name: "pending overwrite counts as a spare", file: "core/ledger/stripes/protection.go", unitPackage: ledgerPackage, tests: "EndangersOtherMembers",
-		original: "!t.ledger.Transfers.HasPendingStore(t.GetMember(s, slot).Label.Object)", replacement: "true",
+		name: "pending overwrite counts as a spare", file: "core/ledger/stripes/writes.go", unitPackage: ledgerPackage, tests: "EndangersOtherMembers",
+		original: "g.table.ledger.Transfers.HasPendingStore(g.table.GetMember(s, slot).Label.Object)", replacement: "false",
 	},
 	{
 		name: "delete takes the last spares", file: "core/ledger/writes.go", unitPackage: ledgerPackage, tests: "EndangersOtherMembers",
 		original: "l.stripes.ListBlockedWrites(command.Object) != nil", replacement: "false",
 	},
 	{
-		name: "lost stripe blocks deletes", file: "core/ledger/stripes/protection.go", unitPackage: ledgerPackage, tests: "NoMemberCanGain",
-		original: " || s.IsLost() ||", replacement: " ||",
+		name: "lost stripe blocks deletes", file: "core/ledger/stripes/writes.go", unitPackage: ledgerPackage, tests: "NoMemberCanGain",
+		original: " || g.IsLost(s) {", replacement: " {",
 	},
 	{
-		name: "stripe is removed before its successor is dispersed", file: "core/ledger/stripes/protection.go", unitPackage: ledgerPackage, tests: "RemovedOnlyIfNoMemberNeedsIt",
-		original: "newer.IsEstablished && newer.SpareCount >= minSpareCount", replacement: "newer.IsEncoded",
+		name: "stripe is removed before its successor is dispersed in format 1", file: "core/ledger/stripes/format1.go", unitPackage: ledgerPackage, tests: "RemovedOnlyIfNoMemberNeedsIt",
+		original: "newer.IsEstablished && g.countFormat1Spares(newer, newer.Members) >= minSpareCount", replacement: "newer.IsEncoded",
+	},
+	{
+		name: "concentrated successor replaces a stripe", file: "core/ledger/stripes/removals.go", unitPackage: ledgerPackage, tests: "StaysUntilItsSuccessor",
+		original: "margins[slot].limitTo(limit)", replacement: "margins[slot].limitTo(readableMargin)",
+	},
+	{
+		name: "commit of an overwrite is not checked", file: "core/ledger/handoffs.go", unitPackage: ledgerPackage, tests: "CheckedAgainAtItsCommit",
+		original: "refuseBlockedOverwrites(l, pending)", replacement: "",
+	},
+	{
+		name: "shards of awaited peers count as lost", file: "core/ledger/stripes/tolerance.go", unitPackage: ledgerPackage, tests: "ShardsOfAwaitedPeers",
+		original: " || t.ledger.IsAwaited(holder)", replacement: "",
 	},
 	{
 		name: "reader gets the keys of other members", file: "core/ledger/stripes/layouts.go", unitPackage: ledgerPackage, tests: "KeysReachOnly",

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"custody/internal/core/ledger/stripes"
 	"custody/internal/protocol"
 )
 
@@ -139,9 +138,9 @@ func (o *oracle) checkDelete(deleted *memberState, current map[protocol.ObjectID
 			remaining := current[shard.Label.Object]
 			isOverwritten := o.getGroupState(deleted.label.Object).ledger.GetTransfers().HasPendingStore(deleted.label.Object)
 			if remaining != nil && !isOverwritten && !slices.ContainsFunc(remaining.layouts, func(other protocol.StripeLayout) bool {
-				return slices.Contains(remaining.established, other.ID) && countSpares(other, isAvailable) >= stripes.MinSpareCount
+				return slices.Contains(remaining.established, other.ID) && countSpares(other, isAvailable) >= 2
 			}) {
-				o.cluster.failRun("E5: the delete of %s leaves document %s fewer than %d spare shards", deleted.label.Object, shard.Label.Object, stripes.MinSpareCount)
+				o.cluster.failRun("E5: the delete of %s leaves document %s fewer than %d spare shards", deleted.label.Object, shard.Label.Object, 2)
 			}
 		}
 	}

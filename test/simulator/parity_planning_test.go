@@ -89,7 +89,7 @@ func TestAwaitedDocumentIsProtectedAtOnce(t *testing.T) {
 	})
 }
 
-// Only two of the many eligible holders have space, so the one that is not the encoder gets all parity.
+// Only two of the many eligible holders have space, so the parity cannot leave its encoder without one of them getting too much of it.
 func TestDocumentIsNotCalledProtectedIfOneHolderCanTakeItsStripe(t *testing.T) {
 	t.Parallel()
 	runScript(t, repairShape, func(c *cluster) {
@@ -102,15 +102,15 @@ func TestDocumentIsNotCalledProtectedIfOneHolderCanTakeItsStripe(t *testing.T) {
 		c.RunFor(6 * c.epoch)
 		reply := c.awaitProtection(c.objects[0])
 		listed, counts := c.listStripes(), map[*host]int{}
-		c.assertTrue(len(listed) == 1 && listed[0].IsEstablished, "the stripes are %+v, expected one that is established", listed)
+		c.assertTrue(len(listed) == 1 && listed[0].EncoderRows != 0, "the stripes are %+v, expected one with rows on its encoder", listed)
 		for _, h := range c.listShardHolders(listed[0]) {
 			counts[h]++
 		}
 		fullestCount := max(counts[holders[0]], counts[holders[1]])
-		c.assertTrue(fullestCount > protocol.SpareShardCount, "the fullest holder has %d shards, so the test shows nothing", fullestCount)
-		c.assertTrue(reply.States[0] == protocol.ProtectionPending && reply.Obstacle == protocol.ObstacleTooFewPeers, "the reply is %+v, expected too few peers", reply)
+		c.assertTrue(fullestCount <= protocol.SpareShardCount, "the fullest holder has %d shards, expected at most %d", fullestCount, protocol.SpareShardCount)
+		c.assertTrue(reply.States[0] == protocol.ProtectionPending && reply.Obstacle != protocol.ObstacleTooFewPeers, "the reply is %+v, expected that the client waits", reply)
 		status := c.queryParityStatus()
-		c.assertTrue(status.UnprotectedCount == 1 && status.WeakCount == 1, "the status is %+v, expected one unprotected document in a weak stripe", status)
+		c.assertTrue(status.UnprotectedCount == 1, "the status is %+v, expected one unprotected document", status)
 	})
 }
 

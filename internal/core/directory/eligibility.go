@@ -46,6 +46,27 @@ func (p *Peers) IsRetired(id protocol.PeerID) bool {
 	return protocol.PeerState(p.store.getFlags(id)&stateMask) == protocol.PeerLeft || p.orders.IsRevoked(id)
 }
 
+// CountEnrolled returns the number of peers that are not retired, or limit if that is lower. Absent, expired and evacuating peers count.
+func (p *Peers) CountEnrolled(limit int) (enrolledCount int) {
+	if p.GetEligibleCount() >= limit {
+		return limit
+	}
+	countPeer := func(id protocol.PeerID) {
+		if !p.IsRetired(id) {
+			enrolledCount++
+		}
+	}
+	for index := 0; index < peerBucketCount && enrolledCount < limit; index++ {
+		for _, id := range p.store.buckets[index].ids {
+			countPeer(id)
+		}
+		for _, expired := range p.store.buckets[index].expired {
+			countPeer(expired.getID(index))
+		}
+	}
+	return min(enrolledCount, limit)
+}
+
 // IsAlerted reports whether an alert that was not cleared covers a peer.
 func (p *Peers) IsAlerted(id protocol.PeerID) bool {
 	record, _ := p.GetPeer(id)

@@ -32,11 +32,14 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 		return l.prepareDerivation(entry, command)
 	case *protocol.RemoveParity:
 		if !l.recovery.MayAddStripes() { // Until then a stripe may only seem to lack its members or its rows.
-			l.stripes.RemoveParity(command)
+			l.stripes.GetGuard().RemoveParity(command)
 		}
 		return &protocol.Done{}
 	case *protocol.ReleaseParity:
-		l.stripes.ReleaseParity(entry.Caller.ID, command)
+		l.stripes.GetGuard().ReleaseParity(entry.Caller.ID, command, l.recovery.MayAddStripes())
+		return &protocol.Done{}
+	case *protocol.SetParityPolicy:
+		l.stripes.SetPolicy(command.Policy)
 		return &protocol.Done{}
 	case *protocol.MarkHolders:
 		l.stripes.MarkHolders(command)
@@ -102,7 +105,7 @@ func (l *Ledger) findConflictTest(command protocol.Message) statemachine.Conflic
 		return nil
 	case *protocol.PrepareDerivation, *protocol.RemoveParity, *protocol.ReleaseParity, *protocol.MarkHolders, *protocol.ClearFormerHolder:
 		return nil
-	case *protocol.SetCollections, *protocol.ChangeCollection:
+	case *protocol.SetCollections, *protocol.ChangeCollection, *protocol.SetParityPolicy:
 		return nil
 	case *protocol.EndUpload, *protocol.CollectUploads, *protocol.DiscardOrphanedChunks:
 		return protocol.ObjectID.IsChunk

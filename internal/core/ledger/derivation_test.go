@@ -194,7 +194,6 @@ func TestStripeIsEstablishedOnceItsRowsHaveLeftTheEncoder(t *testing.T) {
 	expectEqual(t, "presence of a filler's key after the commit", f.hasKey(1, 3), false)
 	expectEqual(t, "digest of a row", f.getRecord(row.Object).Label.Digest, protocol.Digest(getDigest(row.Object.String())))
 	expectEqual(t, "protection on the encoder", f.stripes.GetProtection(member), protocol.ProtectionPending)
-	expectEqual(t, "spare count on the encoder", f.stripes.FindStripe(1).SpareCount, -1)
 	expectEqual(t, "IsEstablished on the encoder", f.stripes.FindStripe(1).IsEstablished, false)
 
 	f.disperseRows(1)

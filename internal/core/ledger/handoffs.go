@@ -103,6 +103,9 @@ func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Comm
 		l.stripes.CommitDerivation(pending, command, func(target *records.Object, label protocol.Label) { l.beginEpoch(target, label, commit) })
 		return outcome
 	}
+	if pending.IsStore() {
+		refuseBlockedOverwrites(l, pending)
+	}
 	for index, code := range outcome.Codes {
 		switch {
 		case code != protocol.CodeOK:

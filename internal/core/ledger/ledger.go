@@ -60,6 +60,7 @@ func New(route protocol.GroupConfig) *Ledger {
 	l.transfers = transfers.NewTable(l.GetApplied)
 	l.stripes, l.records = stripes.NewTables(stripes.Ledger{
 		Transfers: l.transfers, GetApplied: l.GetApplied, GetEntryTime: func() protocol.Timestamp { return l.entryTime }, ReleaseCopy: l.releaseCopy,
+		GetFormat: l.GetFormat, IsAwaited: func(holder protocol.PeerID) bool { return l.recovery.IsUnasked(holder) },
 	})
 	l.uploads = uploads.NewTable(uploads.Ledger{
 		Records: l.records, Transfers: l.transfers, Stripes: l.stripes, GetApplied: l.GetApplied, GetGroupConfig: l.GetGroupConfig, GetFormat: l.GetFormat,

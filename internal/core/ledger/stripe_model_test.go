@@ -235,16 +235,18 @@ func FuzzLedgerWithStripes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
-		m := &stripeModel{
-			fixture: newStripedFixture(t), random: rand.New(rand.NewPCG(seed, 0)), lastStripe: 1,
-			versions: map[protocol.MemberKey]protocol.ColumnPlan{}, obsolete: map[protocol.CopyRef]bool{},
-		}
-		m.survivor = m.cloneFixture()
-		for range 300 {
-			m.applyRandomCommand()
-			m.checkKeys()
-			m.checkCounts()
-			m.checkCopies()
+		for _, start := range []*fixture{newStripedFixture(t), newTolerantFixture(t, 2)} {
+			m := &stripeModel{
+				fixture: start, random: rand.New(rand.NewPCG(seed, 0)), lastStripe: 1,
+				versions: map[protocol.MemberKey]protocol.ColumnPlan{}, obsolete: map[protocol.CopyRef]bool{},
+			}
+			m.survivor = m.cloneFixture()
+			for range 300 {
+				m.applyRandomCommand()
+				m.checkKeys()
+				m.checkCounts()
+				m.checkCopies()
+			}
 		}
 	})
 }

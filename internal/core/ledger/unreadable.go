@@ -9,14 +9,17 @@ import (
 	"custody/internal/protocol"
 )
 
-// ListUnreadableRecords returns one page for protocol.ListRecords.ListsUnreadable. getPresence returns Lost for a holder that cannot return.
+// ListUnreadableRecords returns one page for protocol.ListRecords.ListsUnreadable. getPresence returns Lost for a holder that cannot return, and ignores query.ExcludedHolders.
 func (l *Ledger) ListUnreadableRecords(query *protocol.ListRecords, getPresence func(protocol.PeerID) stripes.Availability) *protocol.RecordPage {
-	isReadable := func(shard *records.Object) bool {
+	excluded := stripes.NewExclusion(query.ExcludedHolders)
+	isPresent := func(shard *records.Object) bool {
 		return shard.Damage == protocol.CodeOK && getPresence(l.records.GetHolder(shard)) == stripes.Available
 	}
+	isReadable := func(shard *records.Object) bool { return isPresent(shard) && !excluded[l.records.GetHolder(shard)] }
 	mayReturn := func(shard *records.Object) bool {
 		return shard.Damage == protocol.CodeOK && getPresence(l.records.GetHolder(shard)) != stripes.Lost
 	}
+	wouldRemain := func(shard *records.Object) bool { return mayReturn(shard) && !excluded[l.records.GetHolder(shard)] }
 	page, size, scanCount := &protocol.RecordPage{Incomplete: l.recovery.MayLackRecords()}, 0, 0
 	for document := range l.records.IterateDocuments(query.Start) {
 		if !query.Scope.HasObject(document.Label.Object) {
@@ -29,6 +32,9 @@ func (l *Ledger) ListUnreadableRecords(query *protocol.ListRecords, getPresence 
 		parts, isComplete := l.records.ListParts(document)
 		scanCount += len(parts)
 		if isComplete && l.isSupplied(parts, isReadable) {
+			continue
+		}
+		if query.ListsDependent && (!isComplete || !l.isSupplied(parts, isPresent) && (!l.isSupplied(parts, mayReturn) || l.isSupplied(parts, wouldRemain))) {
 			continue
 		}
 		record := l.records.BuildRecord(document)

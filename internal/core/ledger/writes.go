@@ -6,7 +6,6 @@ import (
 
 	"custody/internal/core/ledger/outcomes"
 	"custody/internal/core/ledger/records"
-	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/ledger/transfers"
 	"custody/internal/protocol"
 )
@@ -55,7 +54,7 @@ func (l *Ledger) prepareStore(entry *protocol.LogEntry, command *protocol.Prepar
 	for _, item := range opened.IteratePendingItems {
 		written = append(written, item.Object)
 	}
-	for _, blocked := range l.stripes.ListBlockedWrites(written...) {
+	for _, blocked := range l.stripes.GetGuard().ListBlockedStores(written...) {
 		opened.Codes[slices.Index(opened.Objects, written[blocked])] = protocol.CodeOverloaded
 	}
 	return l.transfers.OpenTransfer(opened)
@@ -124,19 +123,40 @@ func (l *Ledger) checkPrecondition(id protocol.ObjectID, current *records.Object
 	return l.recovery.AdjustPrecondition(id, current, precondition.Condition, code)
 }
 
+// checkStoreItem returns the refusal of an item at its commit. target is nil if the object has no record.
+func checkStoreItem(l *Ledger, pending *transfers.Transfer, item *protocol.StoreItem, target *records.Object) protocol.Code {
+	code := cmp.Or(l.collections.CheckItem(item, target), l.uploads.CheckItem(pending.Sender, item, target))
+	if code == protocol.CodeOK && target != nil && target.Label.Version > protocol.Version(pending.ID) {
+		return protocol.CodeSuperseded // Versions must increase, because recovery orders copies by their labels alone.
+	}
+	return code
+}
+
+// refuseBlockedOverwrites precedes the commit of a store. The stripes may have lost shards since its prepare.
+func refuseBlockedOverwrites(l *Ledger, closed *transfers.Transfer) {
+	if l.format < protocol.FormatTolerance {
+		return
+	}
+	var written []protocol.ObjectID
+	for _, item := range closed.IteratePendingItems {
+		if target := l.records.FindObject(item.Object); target != nil && target.Stripe != 0 && checkStoreItem(l, closed, item, target) == protocol.CodeOK {
+			written = append(written, item.Object)
+		}
+	}
+	for _, blocked := range l.stripes.ListBlockedWrites(written...) {
+		closed.Codes[slices.Index(closed.Objects, written[blocked])] = protocol.CodeOverloaded
+	}
+}
+
 func (l *Ledger) commitStoreItem(pending *transfers.Transfer, index int, commit protocol.EpochRecord, outcome *protocol.Outcome) protocol.Code {
 	item, label := &pending.Items[index], pending.GetStoreLabel(index)
 	target := l.records.FindObject(item.Object)
-	if code := cmp.Or(l.collections.CheckItem(item, target), l.uploads.CheckItem(pending.Sender, item, target)); code != protocol.CodeOK {
+	if code := checkStoreItem(l, pending, item, target); code != protocol.CodeOK {
 		return code
 	}
-	switch {
-	case target == nil:
+	if target == nil {
 		target = l.records.InsertObject(protocol.Record{Label: label})
-	case target.Label.Version > label.Version:
-		// Versions must increase, because recovery orders copies by their labels alone.
-		return protocol.CodeSuperseded
-	default:
+	} else {
 		outcome.KeptHolder = outcome.KeptHolder || l.records.GetHolder(target) == pending.Receiver
 		l.uploads.ReleaseChunks(target)
 		l.recovery.RecordOverwrite(target.Label)
@@ -170,8 +190,7 @@ func (l *Ledger) deleteObject(command *protocol.Delete) protocol.Message {
 	}
 	if code == protocol.CodeOK {
 		if l.stripes.ListBlockedWrites(command.Object) != nil { // No outcome is recorded, so the client can repeat the request.
-			return protocol.NewError(protocol.CodeOverloaded,
-				"the delete would leave other documents with too few spare shards for the loss of %d holders, so it waits for the repair of their parity: if that lasts, see 'custody status'", stripes.MinSpareCount)
+			return l.stripes.GetGuard().NewBlockedDeleteError(target)
 		}
 		l.removeObject(command, target)
 	}

@@ -63,6 +63,7 @@ type Stripe struct {
 	// IsCompacted means that the running compaction has created the stripe, and so does not replace it again to save space.
 	// Otherwise each plan could start with the same leftover stripe, and the others would never get the budget.
 	IsCompacted bool
+	IsWeak      bool // The loss of one holder would make a member unreadable.
 	IsWrong     bool // Intact shards have decoded to a wrong digest.
 	IsSampled   bool // It is due for a check of its parity.
 	IsDeferred  bool // A derivation for it is being prepared, is pending, or has just failed.
@@ -75,7 +76,7 @@ type health struct {
 	rebuilt protocol.SlotSet // They have a member that is due for a rebuild.
 	surplus protocol.SlotSet // They have a parity object beside an available member.
 	doubled protocol.SlotSet // Both their member and their parity object are available, which are two shards.
-	blocked protocol.SlotSet // They have an available member whose write awaits a fill, or probably will.
+	blocked protocol.SlotSet // They have a member whose write awaits a fill, or probably will.
 	exposed protocol.SlotSet // Of blocked, those without an available parity object.
 }
 
@@ -94,12 +95,15 @@ func (s *Stripe) getHealth() (h health) {
 		if member == ShardAvailable && row == ShardAvailable {
 			h.doubled.AddSlot(slot)
 		}
-		switch {
-		case member == ShardAvailable && (isBulkWrite || s.BlockedSlots.HasSlot(slot)):
+		// An absent member is still a shard, so its write can be blocked too.
+		if member == ShardAvailable && isBulkWrite || (member == ShardAvailable || member == ShardAbsent) && s.BlockedSlots.HasSlot(slot) {
 			h.blocked.AddSlot(slot)
 			if row != ShardAvailable {
 				h.exposed.AddSlot(slot)
 			}
+		}
+		switch {
+		case member == ShardAvailable && h.blocked.HasSlot(slot):
 		case member == ShardAvailable && row != ShardNone:
 			h.surplus.AddSlot(slot)
 		case member == ShardAvailable, row == ShardAvailable:
@@ -122,7 +126,7 @@ func (s *Stripe) countSpareShards(h health) int {
 
 // needsFill reports whether the missing slots may not wait for their holders. The slot of a rebuilt member is refilled by that rebuild.
 func (s *Stripe) needsFill(h health) bool {
-	return h.exposed != 0 || h.missing != 0 && (h.missing.CountSlots() >= LazyMissingCount || h.lost&^h.rebuilt != 0 || h.blocked != 0 || !s.IsEstablished)
+	return h.exposed != 0 || h.missing != 0 && (h.missing.CountSlots() >= LazyMissingCount || h.lost&^h.rebuilt != 0 || h.blocked != 0 || !s.IsEstablished || s.IsWeak)
 }
 
 func (s *Stripe) isPartlyReplaced() bool {
@@ -158,7 +162,7 @@ func (s *Stripe) PlanRepair() (job Job, isNeeded bool) {
 	case spareCount < 0 || s.IsRemovable:
 		return Job{}, false
 	case s.needsFill(h):
-		job.Kind, job.IsUnbudgeted, job.IsUrgent = JobFill, h.blocked != 0, h.blocked != 0 || spareCount <= criticalSpareCount
+		job.Kind, job.IsUnbudgeted, job.IsUrgent = JobFill, h.blocked != 0, h.blocked != 0 || s.IsWeak || spareCount <= criticalSpareCount
 	case h.rebuilt != 0:
 		job.Kind = JobRebuild
 	case s.IsSampled && !s.IsWrong && h.missing == 0 && h.surplus == 0:

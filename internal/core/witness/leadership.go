@@ -6,6 +6,7 @@ import (
 
 	"custody/internal/core/directory"
 	"custody/internal/core/ledger"
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/multiraft"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
@@ -50,6 +51,8 @@ type leadership struct {
 	raiser      *formatRaiser
 	planner     *parityPlanner
 	detector    *absenceDetector
+	disperser   *disperser
+	policy      *policyUpdater
 	encoders    *encoderSupervisor
 	monitors    *monitorUpdater
 	collections *collectionUpdater
@@ -61,18 +64,21 @@ func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserv
 	shared := leaderContext{reactor: s.reactor, table: s.table, leader: leader, group: leader.GetGroupConfig().Group}
 	detector := newAbsenceDetector(shared)
 	encoders := newEncoderSupervisor(shared, detector)
+	checker, deriver := newCopyChecker(shared), newDeriver(shared, s.searchHistory, encoders)
 	l := &leadership{
 		leaderContext: shared,
 		unregister:    func() { delete(s.leaderships, shared.group) },
 		reader:        newReader(shared),
 		placer:        &placer{leaderContext: shared, history: s.searchHistory},
-		checker:       newCopyChecker(shared),
+		checker:       checker,
 		events:        &eventFeed{leaderContext: shared},
 		supervisor:    &supervisor{leaderContext: shared},
 		notifier:      newNotifier(shared, s.restarts),
 		repairer:      newRepairer(shared, s.host, s.population, func() { s.replacementCount++ }),
 		raiser:        &formatRaiser{leaderContext: shared},
-		planner:       newParityPlanner(shared, newDeriver(shared, s.searchHistory, encoders), s.holder),
+		planner:       newParityPlanner(shared, deriver, checker.verifier, s.holder),
+		disperser:     &disperser{leaderContext: shared, unapplied: stripes.Moves{}},
+		policy:        &policyUpdater{leaderContext: shared, deriver: deriver, startedAt: s.reactor.GetNow()},
 		detector:      detector,
 		encoders:      encoders,
 		collections:   &collectionUpdater{leaderContext: shared},
@@ -99,7 +105,9 @@ func (l *leadership) HandleTick() {
 	l.encoders.handleTick()
 	l.detector.handleTick()
 	l.uploads.collectUploads()
+	l.policy.updatePolicy()
 	l.planner.handleTick()
+	l.disperser.handleTick()
 	l.events.expireEvents()
 }
 
@@ -174,6 +182,11 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 			reply(err)
 			return
 		}
+		if refusal := l.disperser.checkHandoff(caller.ID, request); refusal != nil {
+			reply(refusal)
+			return
+		}
+		handleResult = l.disperser.trackHandoff(request, reply)
 		limit = maxPrepareProposalCount // An evacuation precedes a learner, of which most groups have one in a storm.
 		if !request.IsRescue && !l.table.Peers.IsEvacuating(caller.ID) {
 			limit = min(l.getPrepareLimit(), l.leader.GetLedger().GetTransfers().GetFreeTransferCount())

@@ -111,6 +111,12 @@ func (d *deriver) isOutOfSpace() bool {
 	})
 }
 
+// lacksSpaceForWrites reports whether the encoders have no space for the fills that deletes and overwrites await.
+func (d *deriver) lacksSpaceForWrites() bool {
+	state := d.getLane(repairplan.Admission{IsUnbudgeted: true, IsUrgent: true, IsRepair: true})
+	return state.spaceFailureCount >= minSpaceFailureCount && d.reactor.GetNow() < state.nextStartAt
+}
+
 func (f deferral) isOutOfSpace() bool { return f.lacksSpace && f.failureCount >= minSpaceFailureCount }
 
 func (d *deriver) isDeferred(key jobKey) bool { return d.reactor.GetNow() < d.deferrals[key].until }
@@ -220,8 +226,10 @@ func (d *deriver) planSearch(started *derivation) (search placement.Search) {
 		IsRepair: started.admission.IsRepair, IsUrgent: started.admission.IsUrgent || started.admission.IsUnbudgeted,
 	}
 	replacedHolders := map[protocol.PeerID]bool{}
-	// A fill that a write awaits may use the space that parity leaves to documents, or nothing could be deleted from a full archive.
-	if started.admission.RebuildsDocuments || started.admission.IsRepair && started.admission.IsUnbudgeted {
+	// Once the policy says that the archive is full, a fill that a write awaits may use the space that parity leaves to documents, or
+	// nothing could be deleted. Its rows may then stay on their encoder, for which only that policy admits the write.
+	mayBeFull := d.getStripes().GetPolicy().IsFull || d.leader.GetLedger().GetFormat() < protocol.FormatTolerance
+	if started.admission.RebuildsDocuments || started.admission.IsRepair && started.admission.IsUnbudgeted && mayBeFull {
 		search.Offer.Kind = protocol.KindDocument
 		for _, job := range started.Jobs {
 			for _, rebuilt := range job.Documents {

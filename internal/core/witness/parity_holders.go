@@ -58,6 +58,7 @@ type absenceDetector struct {
 	markedAt     reactor.Instant // The durations in the ledger include the time until then.
 	isProposing  bool
 	failures     holderFailures
+	releaseCount int // Of the releases of parity that wait for their pings.
 }
 
 func newAbsenceDetector(shared leaderContext) *absenceDetector {

@@ -61,9 +61,10 @@ type blockedWrite struct {
 // It plans only after a change or while work is waiting, so an idle group costs a few comparisons at each tick.
 type parityPlanner struct {
 	leaderContext
-	deriver *deriver
-	holder  Holder
-	timer   *reactor.Timer // Runs a plan that a client waits for.
+	deriver  *deriver
+	verifier *copyVerifier
+	holder   Holder
+	timer    *reactor.Timer // Runs a plan that a client waits for.
 
 	plannedRevision  uint64 // Of the stripes, at the last plan.
 	plannedAt        reactor.Instant
@@ -98,10 +99,10 @@ type parityPlanner struct {
 	reportedAt map[protocol.PeerID]reactor.Instant // Of each caller's last accepted report of a wrong stripe.
 }
 
-func newParityPlanner(shared leaderContext, deriver *deriver, holder Holder) *parityPlanner {
+func newParityPlanner(shared leaderContext, deriver *deriver, verifier *copyVerifier, holder Holder) *parityPlanner {
 	now, epoch := shared.reactor.GetNow(), shared.getPacedEpoch()
 	p := &parityPlanner{
-		leaderContext: shared, deriver: deriver, holder: holder, isPlanPending: true, lastEnabledAt: now, dueEnd: shared.leader.GetLedger().GetApplied(),
+		leaderContext: shared, deriver: deriver, verifier: verifier, holder: holder, isPlanPending: true, lastEnabledAt: now, dueEnd: shared.leader.GetLedger().GetApplied(),
 		// Short terms must not postpone the periodic work for good, so the first compaction follows after one epoch.
 		compactedAt: now - (compactionEpochCount-1)*epoch,
 		blocked:     map[protocol.StripeID]blockedWrite{}, wrong: map[protocol.StripeID]bool{}, sampled: map[protocol.StripeID]protocol.Position{},
@@ -152,7 +153,8 @@ func (p *parityPlanner) isPlanOutdated() bool {
 func (p *parityPlanner) startPeriodicWork() {
 	now, epoch := p.reactor.GetNow(), p.getPacedEpoch()
 	if now-p.compactedAt >= compactionEpochCount*epoch {
-		p.compactedAt, p.isPlanPending = now, p.isPlanPending || len(p.blocked) > 0
+		// A handoff can make a row surplus, and does not change the revision of the stripes.
+		p.compactedAt, p.isPlanPending = now, p.isPlanPending || p.getStripes().GetStripeCount() > 0
 		if p.compactedRevision != p.getStripes().GetRevision() && p.hasEnoughHolders() {
 			if !p.isCompacting {
 				p.compactionStart = p.leader.GetLedger().GetApplied()
@@ -228,7 +230,7 @@ func (p *parityPlanner) listStripes(includesComplete bool) (listed []repairplan.
 	for stripe := range p.getStripes().IterateStripes(0) {
 		_, isSampled := p.sampled[stripe.ID]
 		isComplete := stripe.GetMissingSlots() == 0 && stripe.AvailableMembers == stripe.Members && stripe.Members&stripe.Rows == 0
-		if stripe.IsEncoded && (includesComplete || !isComplete || isSampled || p.blocked[stripe.ID].slots != 0 || p.wrong[stripe.ID] || p.getStripes().IsRemovable(stripe)) {
+		if stripe.IsEncoded && (includesComplete || !isComplete || isSampled || p.blocked[stripe.ID].slots != 0 || p.wrong[stripe.ID] || p.getStripes().GetGuard().IsRemovable(stripe)) {
 			listed = append(listed, p.describeStripe(stripe))
 		}
 	}
@@ -243,7 +245,7 @@ func (p *parityPlanner) describeStripe(stripe *stripes.Stripe) repairplan.Stripe
 	table := p.getStripes()
 	described := repairplan.Stripe{
 		ID: stripe.ID, Length: stripe.Length, ColumnCount: stripe.ColumnSlots.CountSlots(), UsedSlots: stripe.UsedSlots,
-		IsEstablished: stripe.IsEstablished, HasDeletedMember: stripe.FirstDeleteAt != 0, IsWrong: p.wrong[stripe.ID],
+		IsEstablished: stripe.IsEstablished, HasDeletedMember: stripe.FirstDeleteAt != 0, IsWeak: table.GetGuard().IsWeak(stripe), IsWrong: p.wrong[stripe.ID],
 		IsDeferred: table.HasDerivation(stripe) || p.deriver.isDeferred(jobKey{stripe: stripe.ID}),
 	}
 	isReplaced := true
@@ -270,8 +272,8 @@ func (p *parityPlanner) describeStripe(stripe *stripes.Stripe) repairplan.Stripe
 	described.BlockedSlots, described.IsCompacted = p.blocked[stripe.ID].slots, protocol.Position(stripe.Created) > p.compactionStart
 	_, described.IsSampled = p.sampled[stripe.ID]
 	// A stripe that was never established is restarted if it cannot decode, unless it may yet be the only way to an unavailable member.
-	isAbandoned := !stripe.IsDecodable() && (stripe.AvailableMembers == stripe.Members || stripe.IsLost())
-	described.IsRemovable = table.IsRemovable(stripe) && (stripe.IsEstablished || isReplaced || isAbandoned)
+	isAbandoned := !stripe.IsDecodable() && (stripe.AvailableMembers == stripe.Members || table.GetGuard().IsLost(stripe))
+	described.IsRemovable = table.GetGuard().IsRemovable(stripe) && (stripe.IsEstablished || isReplaced || isAbandoned)
 	return described
 }
 
@@ -349,15 +351,24 @@ func (p *parityPlanner) takeEarlyDocuments(heldBack []repairplan.Document) []rep
 	return p.earlyAllowance.TakeDocuments(lasting, p.getBudget(), now)
 }
 
-// removeParity proposes the first part of the removals of plan.
+// removeParity proposes the first part of the removals of plan. A holder that has returned may have an empty or failed disk,
+// so a surplus row stays until that holder has read the member.
 func (p *parityPlanner) removeParity(plan repairplan.Plan) {
-	table := p.getStripes()
+	table, unverified, rowCount := p.getStripes(), copiesByHolder{}, 0
 	command := &protocol.RemoveParity{Stripes: plan.RemovedStripes[:min(len(plan.RemovedStripes), maxRemovedStripeCount)]}
 	for _, row := range plan.SurplusRows {
-		if stripe := table.FindStripe(row.Stripe); len(command.Objects) < protocol.MaxBatchCount && table.IsSurplusRow(stripe, row.Slot) {
+		stripe := table.FindStripe(row.Stripe)
+		if rowCount == protocol.MaxBatchCount || !table.GetGuard().IsSurplusRow(stripe, row.Slot) {
+			continue
+		}
+		rowCount++
+		if member := p.describeDocument(table.GetMember(stripe, row.Slot)); p.verifier.isVerified(member.Copy) {
 			command.Objects = append(command.Objects, table.GetRow(stripe, row.Slot).Label.Object)
+		} else {
+			unverified[member.Holder], p.isPlanPending = append(unverified[member.Holder], member.Copy), true
 		}
 	}
+	p.verifier.requestVerifications(unverified)
 	p.proposeRemoval(command)
 }
 

@@ -6,25 +6,32 @@ import (
 	"slices"
 
 	"custody/internal/core/ledger/records"
-	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
 const (
-	// minHolderCount eligible peers outside a group are needed for a new stripe. A stripe survives 8 of its 16 shards, and so few holders
+	// minHolderCount enrolled peers outside a group are needed for a new stripe. A stripe survives 8 of its 16 shards, and so few holders
 	// get them at random: the loss of one destroys 50% of its documents among two holders, 9% among three, and 2% among four.
 	minHolderCount = 4
-	// Only from minPromisingHolderCount holders on do the classes keep every peer at 8 shards or fewer. Below that, protection is a matter of chance, and no client waits for it.
-	minPromisingHolderCount = 6
+	// minPresentHolderCount of them must be present: the encoder, and two that each take at most half of the stripe from it.
+	minPresentHolderCount = 3
 )
 
-func (c leaderContext) hasEnoughHolders() bool { return c.countHolders() >= minHolderCount }
+func (c leaderContext) hasEnoughHolders() bool {
+	return c.countPresentHolders() >= minPresentHolderCount && c.countEnrolledHolders() >= minHolderCount
+}
 
-func (c leaderContext) countHolders() int {
-	holderCount := c.table.Peers.GetEligibleCount()
-	for _, member := range c.leader.GetGroupConfig().Members {
+// countPresentHolders returns the eligible peers outside the group that the ledger has not marked as missing.
+func (c leaderContext) countPresentHolders() int {
+	holderCount, route := c.table.Peers.GetEligibleCount(), c.leader.GetGroupConfig()
+	for _, member := range route.Members {
 		if c.table.Peers.IsEligible(member.Peer) {
+			holderCount--
+		}
+	}
+	for holder := range c.getStripes().IterateMissingHolders() {
+		if c.table.Peers.IsEligible(holder) && !route.HasPeer(holder) {
 			holderCount--
 		}
 	}
@@ -38,8 +45,10 @@ func (p *parityPlanner) getObstacle(unstriped iter.Seq[*records.Object]) protoco
 		return protocol.ObstacleOff
 	case p.leader.GetLedger().GetFormat() < protocol.FormatVersioned:
 		return protocol.ObstacleFormat
-	case p.countHolders() < minPromisingHolderCount:
+	case p.getTargetTolerance() == 0:
 		return protocol.ObstacleTooFewPeers
+	case !p.hasEnoughHolders():
+		return protocol.ObstacleAbsentHolders
 	case p.lacksSpace(unstriped):
 		return protocol.ObstacleNoSpace
 	default:
@@ -75,7 +84,6 @@ func (p *parityPlanner) awaitProtection(query *protocol.AwaitProtection) protoco
 	}
 	reply := &protocol.Protection{States: make([]protocol.ProtectionState, len(query.Versions))}
 	var unstriped []*records.Object
-	hasConcentrated := false
 	for index, ref := range query.Versions {
 		if _, err := p.leader.GetLedger().GetRecord(ref.Object); err != nil && err.Code != protocol.CodeNotFound {
 			return err
@@ -83,16 +91,12 @@ func (p *parityPlanner) awaitProtection(query *protocol.AwaitProtection) protoco
 		var pending []*records.Object
 		reply.States[index], pending = p.getProtection(ref)
 		for _, document := range pending {
-			hasConcentrated = hasConcentrated || isConcentrated(p.getStripes(), document)
 			if document.Stripe == 0 {
 				unstriped = append(unstriped, document)
 			}
 		}
 	}
 	reply.Obstacle = p.getObstacle(slices.Values(unstriped))
-	if reply.Obstacle == protocol.ObstacleNone && hasConcentrated {
-		reply.Obstacle = protocol.ObstacleTooFewPeers
-	}
 	for _, document := range unstriped {
 		if label := document.Label; p.expedited[label.Object] != label.Version && p.runsParity() && p.hasEnoughHolders() {
 			p.expedited[label.Object] = label.Version
@@ -118,16 +122,6 @@ func (p *parityPlanner) getProtection(ref protocol.CopyRef) (state protocol.Prot
 		}
 	}
 	return state, pending
-}
-
-// isConcentrated reports whether the parity of a document has been dispersed as far as it will be, and one holder can still take too much of it.
-func isConcentrated(table *stripes.Table, document *records.Object) bool {
-	for stripe := range table.IterateStripesOf(document) {
-		if !stripe.IsEstablished || stripe.EncoderRows != 0 {
-			return false
-		}
-	}
-	return table.HasEstablishedStripe(document) && !table.SurvivesAnyHolder(document)
 }
 
 // reportWrongStripes has the stripes replaced. A false report costs only budget, since a stripe stays until a newer one protects its members.

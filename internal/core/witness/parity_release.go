@@ -9,22 +9,32 @@ import (
 	"custody/internal/protocol"
 )
 
+// maxReleaseCount bounds the releases that wait for their pings, and so the queue of those.
+const maxReleaseCount = 8
+
 // releaseParity proposes command once each holder on which the affected stripes then rely has answered a ping.
 //
-// Parity yields its space to documents, so the ledger lets a stripe lose all of it while every member is available. A holder that has died
-// unnoticed still counts as available, and its documents would be lost. A failed ping has that holder marked, and the caller repeats its request.
-func (a *absenceDetector) releaseParity(caller protocol.Caller, command *protocol.ReleaseParity, reply replyFunc) {
+// Parity yields its space to documents, so the ledger lets a stripe lose all but its last margin. A holder that has died unnoticed
+// still counts as available, and would use that margin up. A failed ping has that holder marked, and the caller repeats its request.
+func (a *absenceDetector) releaseParity(caller protocol.Caller, request *protocol.ReleaseParity, reply replyFunc) {
+	if a.releaseCount == maxReleaseCount {
+		reply(protocol.NewError(protocol.CodeOverloaded, "group %d is checking the holders for %d releases of parity", a.group, a.releaseCount))
+		return
+	}
+	a.releaseCount++
+	command := &protocol.ReleaseParity{Copies: request.Copies, IsEvacuation: a.table.Peers.IsEvacuating(caller.ID)}
 	holders := a.listRemainingHolders(caller.ID, command.Copies)
 	var failed []protocol.PeerID
 	pendingCount := len(holders) + 1
 	finishStep := func() {
-		pendingCount--
-		switch {
-		case pendingCount > 0:
-		case len(failed) > 0:
+		if pendingCount--; pendingCount > 0 {
+			return
+		}
+		a.releaseCount--
+		if len(failed) > 0 {
 			a.reportHolders(protocol.Caller{}, failed)
 			reply(protocol.NewError(protocol.CodeOverloaded, "holder %s does not answer, and its documents may need the parity", failed[0]))
-		default:
+		} else {
 			a.leader.ProposeCommand(caller, command, maxProposalCount, reply)
 		}
 	}
@@ -42,7 +52,7 @@ func (a *absenceDetector) releaseParity(caller protocol.Caller, command *protoco
 	finishStep()
 }
 
-// listRemainingHolders returns the other holders of available shards in the stripes of rows. Holders of parity matter only beside an unavailable member.
+// listRemainingHolders returns the other holders of available shards in the stripes of rows.
 func (a *absenceDetector) listRemainingHolders(releasing protocol.PeerID, rows []protocol.CopyRef) []protocol.PeerID {
 	table, stored, holders := a.getStripes(), a.leader.GetLedger().GetRecords(), map[protocol.PeerID]bool{}
 	for _, ref := range rows {
@@ -52,7 +62,7 @@ func (a *absenceDetector) listRemainingHolders(releasing protocol.PeerID, rows [
 		}
 		stripe := table.FindStripe(ref.Object.GetStripe())
 		for shard := range table.IterateShards(stripe) {
-			if table.GetAvailability(shard) == stripes.Available && (!shard.Label.Object.IsParity() || stripe.AvailableMembers != stripe.Members) {
+			if table.GetAvailability(shard) == stripes.Available {
 				holders[stored.GetHolder(shard)] = true
 			}
 		}

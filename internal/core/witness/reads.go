@@ -109,12 +109,11 @@ func (r *reader) listExcludedHolders(caller protocol.Caller, requested []protoco
 }
 
 func (r *reader) listUnreadableRecords(query *protocol.ListRecords) *protocol.RecordPage {
-	excluded := stripes.NewExclusion(query.ExcludedHolders)
 	return r.leader.GetLedger().ListUnreadableRecords(query, func(holder protocol.PeerID) stripes.Availability {
 		switch {
 		case r.table.Peers.IsRetired(holder):
 			return stripes.Lost
-		case excluded[holder] || r.table.Peers.IsAbsent(holder):
+		case r.table.Peers.IsAbsent(holder):
 			return stripes.Missing
 		default:
 			return stripes.Available

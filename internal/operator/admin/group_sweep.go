@@ -49,6 +49,9 @@ func (a *Admin) sweepGroups(ctx context.Context, query protocol.GetGroupStatus) 
 		sweep.addGroup(group, status)
 		return nil
 	})
+	sweep.totals.ToleratedFailureCount = slices.MinFunc(sweep.groups, func(left, right Group) int {
+		return left.ToleratedFailureCount - right.ToleratedFailureCount
+	}).ToleratedFailureCount
 	slices.SortFunc(sweep.transfers, func(left, right Transfer) int { return left.PreparedAt.Compare(right.PreparedAt) })
 	return sweep, err
 }

@@ -23,7 +23,9 @@ func (s *Survey) describeHealth() string {
 	if !status.HasProtectedDocument() {
 		return "the archive is healthy: every group and holder answers, and no document is known to be lost"
 	}
-	summary := fmt.Sprintf("the archive is healthy: every document can be read, and parity survives the loss of any %d further holders", status.ToleratedLossCount)
+	summary := fmt.Sprintf("the archive is healthy: every document can be read, also after the loss of any %d further peers; "+
+		"parity survives that of any %d further holders, and each group that of %d witnesses",
+		min(status.ToleratedLossCount, status.ToleratedFailureCount), status.ToleratedLossCount, status.ToleratedFailureCount)
 	if status.UnprotectedCount > 0 {
 		summary += fmt.Sprintf("; documents that it does not protect yet: %d", status.UnprotectedCount)
 	}
@@ -50,6 +52,9 @@ func findParityObstacle(s *Survey) health.Finding {
 	if count := countBlocked(protocol.ObstacleTooFewPeers); count > 0 {
 		return reportCount(count, "document", health.LevelWarning, "parity_blocked", "too few peers are in service to protect %s by parity", "add peers")
 	}
+	if count := countBlocked(protocol.ObstacleAbsentHolders); count > 0 {
+		return reportCount(count, "document", health.LevelWarning, "parity_blocked", "too few holders are present to protect %s by parity", "have holders switched on, or add peers")
+	}
 	return reportCount(countBlocked(protocol.ObstacleNoSpace), "document", health.LevelWarning, "parity_blocked",
 		"the peers have no space for the parity of %s", "add peers, have volunteers raise --max-storage, or delete documents")
 }
@@ -62,12 +67,15 @@ func findLowTolerance(s *Survey) health.Finding {
 		WithNextStep("wait for the repair. If it lasts, have holders switched on, add peers, or have volunteers raise --max-storage")
 }
 
-func findDocumentsAwaitingConsent(s *Survey) health.Finding {
-	var count int64
+func (s *Survey) countDocumentsAwaitingConsent() (count int64) {
 	for index := range s.Groups {
 		count += s.Groups[index].parity.AwaitingConsentCount
 	}
-	return reportCount(count, "unrecovered document", health.LevelFailed, "decoding_awaits_consent",
+	return count
+}
+
+func findDocumentsAwaitingConsent(s *Survey) health.Finding {
+	return reportCount(s.countDocumentsAwaitingConsent(), "unrecovered document", health.LevelFailed, "decoding_awaits_consent",
 		"parity can restore %s, although a lost write may have replaced or deleted some",
 		"run 'custody recover-group --all --accept-decoded'")
 }
@@ -77,14 +85,26 @@ func (a *Admin) CheckParityRemoval(ctx context.Context) error {
 	if !a.usesParity() {
 		return nil
 	}
-	status, err := a.GetStatus(ctx, NoPollLimit)
+	survey, err := a.SurveyArchive(ctx)
+	if err != nil {
+		return err
+	}
+	status := &survey.Status
+	if count := status.DecodableCount + survey.countDocumentsAwaitingConsent(); count > 0 {
+		return fmt.Errorf("%w, because %d documents can be read only through it until their holders return or they are rebuilt", ErrParityInUse, count)
+	}
+	if status.IsPartial {
+		return fmt.Errorf("%w, because %d groups have no majority or are recovering, and may need it", ErrParityInUse, status.GroupsWithoutMajority+status.RecoveringGroupCount)
+	}
+	// A document that cannot be decoded now may depend on the parity of holders that return.
+	losses, err := a.ListLosses(ctx, nil, nil)
 	switch {
 	case err != nil:
 		return err
-	case status.DecodableCount > 0:
-		return fmt.Errorf("%w, because %d documents can be read only through it until their holders return or they are rebuilt", ErrParityInUse, status.DecodableCount)
-	case status.IsPartial:
-		return fmt.Errorf("%w, because %d groups have no majority or are recovering, and may need it", ErrParityInUse, status.GroupsWithoutMajority+status.RecoveringGroupCount)
+	case len(losses.Waiting) > 0:
+		return fmt.Errorf("%w, because %d documents are unreadable until holders return, and may then need it", ErrParityInUse, len(losses.Waiting))
+	case len(losses.UncheckedGroups) > 0:
+		return fmt.Errorf("%w, because the groups %v have no majority, and may need it", ErrParityInUse, losses.UncheckedGroups)
 	}
 	return nil
 }

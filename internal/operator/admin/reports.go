@@ -41,6 +41,7 @@ type Status struct {
 	WeakCount        int64          `json:"weak_count"`        // The part of UnprotectedCount whose stripe has been complete, but is concentrated or has lost shards.
 	// ToleratedLossCount is the number of further holders, whichever they are, whose loss leaves every protected document readable.
 	ToleratedLossCount         int                    `json:"tolerated_loss_count"`
+	ToleratedFailureCount      int                    `json:"tolerated_failure_count"` // The lowest of any group: further failures of witnesses that stop none.
 	StripeCount                int64                  `json:"stripe_count"`
 	DegradedStripeCount        int64                  `json:"degraded_stripe_count"` // Due for repair.
 	ParityCount                int64                  `json:"parity_count"`          // No other count of objects, bytes or handoffs includes parity.

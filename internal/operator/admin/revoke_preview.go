@@ -21,7 +21,9 @@ type RevocationPreview struct {
 
 // heldCopies describes the copies that the groups record on one peer. Bucket markers are no documents, and are omitted.
 type heldCopies struct {
-	DocumentCount  int64 `json:"document_count"`  // Those that parity cannot decode without all previewed peers, as has Documents.
+	// DocumentCount and Documents have those that parity cannot decode without all previewed peers. Documents of other holders that
+	// need the shards of those peers count for the first of them in their group.
+	DocumentCount  int64 `json:"document_count"`
 	DecodableCount int64 `json:"decodable_count"` // The other documents, which would be rebuilt.
 	// RebuiltCopyCount counts the former copies of rebuilt documents. The archive does not need them, but they make the disk unsafe.
 	RebuiltCopyCount int64          `json:"rebuilt_copy_count"`
@@ -35,7 +37,7 @@ type PreviewDetail uint8
 
 // The values of PreviewDetail.
 const (
-	PreviewCounts PreviewDetail = iota // Documents and KeptCopies may be incomplete. The cost does not grow with the number of documents.
+	PreviewCounts PreviewDetail = iota // Documents and KeptCopies may be incomplete. The reply does not grow with the documents that parity decodes.
 	PreviewNames                       // Documents and KeptCopies list every counted copy that has a record, ordered by name.
 )
 
@@ -106,6 +108,23 @@ func (a *Admin) getStatusWithout(ctx context.Context, group protocol.GroupID, ho
 	return status, query.ExcludedHolders, err
 }
 
+// appendDependentDocuments adds the documents of other holders that need shards on the sorted excluded, unless listed has them as undecodable.
+func (a *Admin) appendDependentDocuments(ctx context.Context, group protocol.GroupID, excluded []protocol.PeerID, listed []RecordedCopy) ([]RecordedCopy, error) {
+	query := protocol.ListRecords{ListsUnreadable: true, ListsDependent: true, ExcludedHolders: excluded}
+	dependent, err := a.listRecordedCopies(ctx, group, query, func(holder protocol.PeerID) bool { return !containsID(excluded, holder) })
+	isCounted := map[protocol.ObjectID]bool{}
+	for _, recorded := range listed {
+		isCounted[recorded.ref.Object] = isCounted[recorded.ref.Object] || !recorded.isDecodable
+	}
+	for _, recorded := range dependent {
+		if !isCounted[recorded.ref.Object] {
+			recorded.Holder, recorded.isDecodable = excluded[0], false
+			listed = append(listed, recorded)
+		}
+	}
+	return listed, err
+}
+
 // findHeldCopies returns the copies that one group records on the sorted holders.
 func (a *Admin) findHeldCopies(
 	ctx context.Context, group protocol.GroupID, holders []protocol.PeerID, detail PreviewDetail,
@@ -142,6 +161,9 @@ func (a *Admin) findHeldCopies(
 		}
 	case len(loads) > 1:
 		current, err = a.listRecordedCopies(ctx, group, protocol.ListRecords{ExcludedHolders: excluded}, isSelected)
+	}
+	if err == nil && len(excluded) > 0 {
+		current, err = a.appendDependentDocuments(ctx, group, excluded, current)
 	}
 	if err == nil && slices.ContainsFunc(status.KeptHolders, isSelected) {
 		kept, err = a.listRecordedCopies(ctx, group, protocol.ListRecords{ListsKept: true}, isSelected)

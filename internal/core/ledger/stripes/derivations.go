@@ -71,7 +71,7 @@ func (t *Table) PrepareDerivation(opened *transfers.Transfer, group protocol.Gro
 		case isNew || s == nil || t.derivations[s.ID] != 0:
 			continue
 		}
-		previousCount := len(opened.Objects)
+		previousCount, paritySlots := len(opened.Objects), t.GetGuard().selectReplaceable(s, plan.ParitySlots&s.UsedSlots, command.Encoder)
 		addOutput := func(id protocol.ObjectID, target *records.Object) {
 			// A pending handoff may commit first, and the derivation would then replace a healthy copy.
 			if target == nil || target.Handoff == 0 {
@@ -82,7 +82,7 @@ func (t *Table) PrepareDerivation(opened *transfers.Transfer, group protocol.Gro
 			member := t.GetMember(s, slot)
 			addOutput(member.Label.Object, member)
 		}
-		for slot := range (plan.ParitySlots & s.UsedSlots).IterateSlots() {
+		for slot := range paritySlots.IterateSlots() {
 			addOutput(protocol.NewParityID(group, command.GroupCount, s.ID, slot), t.GetRow(s, slot))
 		}
 		if len(opened.Objects) > previousCount {
@@ -164,7 +164,7 @@ func (t *Table) CommitDerivation(closed *transfers.Transfer, command *protocol.C
 		if closed.Codes[index] != protocol.CodeOK {
 			continue
 		}
-		if s == nil {
+		if output := closed.Objects[index]; s == nil || output.IsParity() && !t.GetGuard().admitsReplacement(s, 1<<output.GetSlot(), closed.Receiver) {
 			closed.Codes[index] = protocol.CodeSuperseded
 			continue
 		}

@@ -1,6 +1,7 @@
 package stripes
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -56,6 +57,9 @@ func (t *Table) FindMissingHolder(holder protocol.PeerID) (mark protocol.Missing
 	mark, isMarked = t.missingHolders[holder]
 	return mark, isMarked
 }
+
+// IterateMissingHolders yields the marked holders, in an order that differs between replicas.
+func (t *Table) IterateMissingHolders() iter.Seq[protocol.PeerID] { return maps.Keys(t.missingHolders) }
 
 // ListMissingHolders returns the marks in ID order.
 func (t *Table) ListMissingHolders() []protocol.MissingHolder { return listByHolder(t.missingHolders) }

@@ -34,7 +34,7 @@ func (t *Table) CreateSnapshot() protocol.ParitySnapshot {
 	snapshot := protocol.ParitySnapshot{
 		Stripes:        make([]protocol.StoredStripe, 0, t.byID.Len()),
 		MissingHolders: t.ListMissingHolders(), FormerHolders: t.ListFormerHolders(), RebuiltCount: t.rebuiltCount, DerivedByteCount: t.derivedByteCount,
-		LastErasure: t.lastErasure, AcceptsUnrecovered: t.acceptsUnrecovered,
+		LastErasure: t.lastErasure, AcceptsUnrecovered: t.acceptsUnrecovered, Policy: t.policy,
 	}
 	for s := range t.IterateStripes(0) {
 		snapshot.Stripes = append(snapshot.Stripes, t.storeStripe(s))
@@ -45,7 +45,7 @@ func (t *Table) CreateSnapshot() protocol.ParitySnapshot {
 // ReadSnapshot is the inverse of CreateSnapshot, for a ledger that has its records and its transfers.
 func (t *Table) ReadSnapshot(snapshot *protocol.ParitySnapshot) error {
 	t.rebuiltCount, t.derivedByteCount, t.lastErasure = snapshot.RebuiltCount, snapshot.DerivedByteCount, snapshot.LastErasure
-	t.acceptsUnrecovered = snapshot.AcceptsUnrecovered
+	t.acceptsUnrecovered, t.policy = snapshot.AcceptsUnrecovered, snapshot.Policy
 	for _, mark := range snapshot.MissingHolders {
 		t.missingHolders[mark.Holder] = mark
 	}

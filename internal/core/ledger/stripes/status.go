@@ -2,7 +2,6 @@ package stripes
 
 import (
 	"math"
-	"slices"
 
 	"custody/internal/core/ledger/records"
 	"custody/internal/protocol"
@@ -71,51 +70,54 @@ func takeCensus(t *Table, excluded Exclusion) *census {
 	if t.GetStripeCount() > 0 {
 		c.copies = t.records.SummarizeCopies()
 	}
-	var newest spread
+	var newest censusStripe
 	for s := range t.IterateStripes(0) {
 		c.measureStripe(&newest, s)
-		isProtecting := s.IsEstablished && (newest.survivesAnyHolder() || s.isProtecting(t)) // The available shards usually suffice, which saves a second measurement.
 		for slot := range s.Members.IterateSlots() {
 			if c.copies[s.getColumn(slot).member].Stripe == s.index {
 				c.countMember(t, s, slot, &newest)
-				if isProtecting || t.SurvivesAnyHolder(t.GetMember(s, slot)) {
-					c.protectedCount++
-				}
 			}
 		}
 	}
 	return c
 }
 
-// measureStripe is spread.measureShards for the result of selectShards.
-func (c *census) measureStripe(shards *spread, s *Stripe) {
-	holders := make([]protocol.PeerID, 0, len(shards.shares))
+// censusStripe has only the available shards of a stripe that are on no excluded holder.
+type censusStripe struct {
+	shardMap
+	spread spread
+}
+
+// measureStripe takes the holders from copies, which avoids a cache miss for each shard.
+func (c *census) measureStripe(measured *censusStripe, s *Stripe) {
+	measured.available, measured.columnCount = newShardSet(s.AvailableMembers, s.AvailableRows), s.ColumnSlots.CountSlots()
 	for slot := range s.AvailableMembers.IterateSlots() {
-		holders = append(holders, c.copies[s.getColumn(slot).member].Holder)
+		measured.holders[slot] = c.copies[s.getColumn(slot).member].Holder
 	}
 	for slot := range s.AvailableRows.IterateSlots() {
-		holders = append(holders, c.copies[s.rows[slot]].Holder)
+		measured.holders[protocol.SlotCount+slot] = c.copies[s.rows[slot]].Holder
 	}
-	shards.measureHolders(s, slices.DeleteFunc(holders, func(holder protocol.PeerID) bool { return c.excluded[holder] }))
+	measured.excludeHolders(c.excluded)
+	measured.spread = measured.measureSpread(measured.available)
 }
 
 // countMember reads the record of the member in slot only if it is unavailable.
-func (c *census) countMember(t *Table, stripe *Stripe, slot protocol.Slot, newest *spread) {
+func (c *census) countMember(t *Table, stripe *Stripe, slot protocol.Slot, newest *censusStripe) {
 	column := stripe.getColumn(slot)
 	member := c.copies[column.member]
 	holder, isAvailable := member.Holder, stripe.AvailableMembers.HasSlot(slot) && !c.excluded[member.Holder]
 	mayDecode := member.Damage != protocol.CodeUnrecovered
-	isEstablished, survivesHolder, toleratedCount := false, false, 0
+	isEstablished, survivesHolder, tolerance := false, false, 0
 	for index := stripe.index; index != 0; {
-		s, shards := *t.byIndex.GetValue(index), newest
+		s, measured := *t.byIndex.GetValue(index), newest
 		if s != stripe {
-			shards = &spread{}
-			c.measureStripe(shards, s)
+			measured = &censusStripe{}
+			c.measureStripe(measured, s)
 		}
 		index = s.getColumn(slot).olderStripe
-		survivesHolder = survivesHolder || mayDecode && shards.surplusCount >= shards.countShardsOn(holder)
+		survivesHolder = survivesHolder || mayDecode && measured.spread.spareCount >= measured.spread.countShardsOn(holder)
 		if s.IsEstablished {
-			isEstablished, toleratedCount = true, max(toleratedCount, shards.countToleratedLosses(holder, isAvailable))
+			isEstablished, tolerance = true, max(tolerance, measured.getMemberTolerance(&measured.spread, slot))
 		}
 	}
 	if !isAvailable && mayDecode && t.isDecodableWithout(t.GetMember(stripe, slot), c.excluded) {
@@ -129,93 +131,9 @@ func (c *census) countMember(t *Table, stripe *Stripe, slot protocol.Slot, newes
 	}
 	if isEstablished {
 		c.establishedCount++
-		c.toleratedLossCount = min(c.toleratedLossCount, toleratedCount)
+		c.toleratedLossCount = min(c.toleratedLossCount, tolerance)
 	}
-}
-
-// spread tells how the available shards of a stripe share their holders.
-type spread struct {
-	surplusCount int // The available shards beyond the columns. It may be negative.
-	holderCount  int
-	shares       [protocol.MaxColumnCount + protocol.SlotCount]holderShare // The largest first.
-}
-
-type holderShare struct {
-	holder     protocol.PeerID
-	shardCount int
-}
-
-// selectShards returns the slots of the available members and rows of a stripe that are on no excluded holder.
-func (t *Table) selectShards(s *Stripe, excluded Exclusion) (members, rows protocol.SlotSet) {
-	if len(excluded) == 0 {
-		return s.AvailableMembers, s.AvailableRows
+	if tolerance >= 1 {
+		c.protectedCount++
 	}
-	for slot := range (s.AvailableMembers | s.AvailableRows).IterateSlots() {
-		if s.AvailableMembers.HasSlot(slot) && !excluded[t.records.GetHolder(t.GetMember(s, slot))] {
-			members.AddSlot(slot)
-		}
-		if s.AvailableRows.HasSlot(slot) && !excluded[t.records.GetHolder(t.GetRow(s, slot))] {
-			rows.AddSlot(slot)
-		}
-	}
-	return members, rows
-}
-
-// measureShards replaces the contents. It looks up all holders before it compares any, so that the cache misses of those lookups overlap.
-func (s *spread) measureShards(t *Table, stripe *Stripe, members, rows protocol.SlotSet) {
-	holders := make([]protocol.PeerID, 0, len(s.shares))
-	for slot := range members.IterateSlots() {
-		holders = append(holders, t.records.GetHolder(t.GetMember(stripe, slot)))
-	}
-	for slot := range rows.IterateSlots() {
-		holders = append(holders, t.records.GetHolder(t.GetRow(stripe, slot)))
-	}
-	s.measureHolders(stripe, holders)
-}
-
-// measureHolders takes the holder of each shard.
-func (s *spread) measureHolders(stripe *Stripe, holders []protocol.PeerID) {
-	*s = spread{surplusCount: len(holders) - stripe.ColumnSlots.CountSlots()}
-	for _, holder := range holders {
-		s.addShard(holder)
-	}
-	slices.SortFunc(s.shares[:s.holderCount], func(left, right holderShare) int { return right.shardCount - left.shardCount })
-}
-
-func (s *spread) survivesAnyHolder() bool { return s.surplusCount >= s.shares[0].shardCount }
-
-func (s *spread) findShare(holder protocol.PeerID) int {
-	return slices.IndexFunc(s.shares[:s.holderCount], func(share holderShare) bool { return share.holder == holder })
-}
-
-func (s *spread) addShard(holder protocol.PeerID) {
-	index := s.findShare(holder)
-	if index < 0 {
-		index, s.shares[s.holderCount].holder = s.holderCount, holder
-		s.holderCount++
-	}
-	s.shares[index].shardCount++
-}
-
-func (s *spread) countShardsOn(holder protocol.PeerID) int {
-	if index := s.findShare(holder); index >= 0 {
-		return s.shares[index].shardCount
-	}
-	return 0
-}
-
-// countToleratedLosses returns the largest number of holders whose loss leaves a member on holder readable.
-// The worst case takes that holder, if the member's own copy is available, and then the holders with the most shards.
-func (s *spread) countToleratedLosses(holder protocol.PeerID, isAvailable bool) int {
-	surplusCount, lossCount := s.surplusCount, 0
-	if isAvailable {
-		surplusCount, lossCount = surplusCount-s.countShardsOn(holder), 1
-	}
-	for _, share := range s.shares[:s.holderCount] {
-		if surplusCount >= 0 && (!isAvailable || share.holder != holder) {
-			surplusCount -= share.shardCount
-			lossCount++
-		}
-	}
-	return max(0, lossCount-1)
 }

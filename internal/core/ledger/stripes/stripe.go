@@ -1,8 +1,6 @@
 package stripes
 
 import (
-	"slices"
-
 	"custody/internal/core/ledger/records"
 	"custody/internal/protocol"
 )
@@ -37,8 +35,6 @@ type Health struct {
 	LostMembers, LostRows           protocol.SlotSet // Those that have Lost.
 	UnrecoveredMembers              protocol.SlotSet
 	EncoderRows                     protocol.SlotSet // Those that have never moved.
-	// SpareCount is the number of available shards beyond the columns, and may be negative. All rows on one encoder count as one shard.
-	SpareCount int8
 }
 
 // getColumn requires a slot in ColumnSlots.
@@ -53,11 +49,6 @@ func (s *Stripe) GetMissingSlots() protocol.SlotSet {
 
 // IsDecodable reports whether the available shards determine all others.
 func (s *Stripe) IsDecodable() bool { return s.hasEnoughShards(s.AvailableMembers, s.AvailableRows) }
-
-// IsLost reports whether the stripe would not decode even if every holder returned that is marked as missing but not as lost.
-func (s *Stripe) IsLost() bool {
-	return !s.hasEnoughShards(s.Members&^s.LostMembers&^s.UnrecoveredMembers, s.Rows&^s.LostRows)
-}
 
 func (s *Stripe) hasEnoughShards(members, rows protocol.SlotSet) bool {
 	return members.CountSlots()+rows.CountSlots() >= s.ColumnSlots.CountSlots()
@@ -90,7 +81,6 @@ func (t *Table) GetAvailability(source *records.Object) Availability {
 // updateHealth must follow each change to the shards of a stripe.
 func (t *Table) updateHealth(s *Stripe) {
 	var health Health
-	encoders := make([]protocol.PeerID, 0, protocol.SlotCount)
 	for shard := range t.IterateShards(s) {
 		slot, availability := shard.Label.Object.GetSlot(), t.GetAvailability(shard)
 		recorded, available, lost := &health.Members, &health.AvailableMembers, &health.LostMembers
@@ -110,12 +100,8 @@ func (t *Table) updateHealth(s *Stripe) {
 		}
 		if shard.Label.IsOnEncoder() {
 			health.EncoderRows.AddSlot(slot)
-			if encoder := t.records.GetHolder(shard); availability == Available && !slices.Contains(encoders, encoder) {
-				encoders = append(encoders, encoder)
-			}
 		}
 	}
-	health.SpareCount = int8(health.AvailableMembers.CountSlots() + (health.AvailableRows &^ health.EncoderRows).CountSlots() + len(encoders) - s.ColumnSlots.CountSlots())
 	s.Health = health
 	t.revision++
 }

@@ -4,7 +4,7 @@
 //   - A member is the recorded version of a document. The entry that ends that version erases its key in every stripe.
 //   - Each parity record belongs to a stripe, and ends with it.
 //   - A stripe has at most one pending derivation. Until its first one commits, it has all its members and no parity.
-//   - An established stripe is removed, or loses a member to a write, only if that leaves its other members protected.
+//   - An entry that can wait ends a shard only if the members that stay keep their tolerance. tolerance.go has that measure.
 package stripes
 
 import (
@@ -27,6 +27,9 @@ type Ledger struct {
 	GetEntryTime func() protocol.Timestamp
 	// ReleaseCopy cancels the pending transfer of a recorded copy that is about to be replaced, and lists the copy for wiping.
 	ReleaseCopy func(*records.Object)
+	GetFormat   func() protocol.FormatVersion
+	// IsAwaited reports whether a running recovery may still find copies on a holder.
+	IsAwaited func(protocol.PeerID) bool
 }
 
 // Table is the set of a ledger's stripes. It implements records.Observer.
@@ -45,6 +48,7 @@ type Table struct {
 	lastErasure      protocol.Position
 	// acceptsUnrecovered is the administrator's consent of E3, which lasts for this generation.
 	acceptsUnrecovered bool
+	policy             protocol.ParityPolicy
 
 	// unstriped has one bit for each records.Index, which is set for a document that is in no stripe.
 	unstriped      []uint64

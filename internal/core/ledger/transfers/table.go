@@ -102,6 +102,14 @@ func (t *Table) HasPendingHandoff(source *records.Object) bool {
 	return source.Handoff != 0 && !t.findAttached(source).IsDerivation()
 }
 
+// FindHandoffReceiver returns the receiver of the pending handoff of a record, or zero.
+func (t *Table) FindHandoffReceiver(source *records.Object) protocol.PeerID {
+	if !t.HasPendingHandoff(source) {
+		return 0
+	}
+	return t.findAttached(source).Receiver
+}
+
 // findAttached returns the transfer that the nonzero Handoff of a record names. That is the latest position with its tag.
 func (t *Table) findAttached(source *records.Object) *Transfer {
 	applied := protocol.TransferID(t.getApplied())

@@ -23,9 +23,11 @@ function showTotals({ status, epoch_seconds: epochSeconds }) {
 
 function showProtection({ status }) {
   const hasProtectedDocument = status.unprotected_count - status.weak_count < status.object_count;
-  const detail = `${formatCount(status.unprotected_count)} unprotected · ${formatCount(status.degraded_stripe_count)} stripes due for repair`;
-  setText("tolerated-count", hasProtectedDocument ? formatCount(status.tolerated_loss_count) : "–");
-  getElement("tolerated-count").className = hasProtectedDocument && status.tolerated_loss_count === 0 ? "warning" : "";
+  const toleratedCount = Math.min(status.tolerated_loss_count, status.tolerated_failure_count);
+  const tolerances = hasProtectedDocument ? `holders: ${status.tolerated_loss_count} · witnesses: ${status.tolerated_failure_count} · ` : "";
+  const detail = `${tolerances}${formatCount(status.unprotected_count)} unprotected · stripes due for repair: ${formatCount(status.degraded_stripe_count)}`;
+  setText("tolerated-count", hasProtectedDocument ? formatCount(toleratedCount) : "–");
+  getElement("tolerated-count").className = hasProtectedDocument && toleratedCount === 0 ? "warning" : "";
   setText("parity-detail", status.parity === "on" ? detail : "parity is off");
   setText("stranded-detail", status.decodable_count > 0 ? `${formatCount(status.decodable_count)} others are read from parity` : "holder unreachable");
 }

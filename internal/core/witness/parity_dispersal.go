@@ -1,0 +1,143 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"custody/internal/core/ledger/stripes"
+	"custody/internal/core/reactor"
+	"custody/internal/protocol"
+)
+
+const (
+	// A scan reads scannedStripeCount stripes at each tick, which takes about 2 ms. The next one follows after
+	// scanPausePerStripe for each stripe, and at least after minScanPause.
+	scannedStripeCount = 1024
+	scanPausePerStripe = 500 * time.Microsecond
+	minScanPause       = time.Second
+	// While scans keep finding as many shards, their holders find no receiver, and the pause doubles up to maxScanPause.
+	maxScanPause = 16 * time.Second
+)
+
+// disperser keeps the shards of each stripe on enough holders. It refuses a handoff that would concentrate them, and has shards
+// moved where an evacuation, a fill or a lack of receivers has done so. That needs no decoding, and is outside the budget of repair.
+type disperser struct {
+	leaderContext
+	unapplied stripes.Moves
+
+	nextScanAt      reactor.Instant
+	scannedPosition protocol.Position // The ledger's, at the start of the last scan.
+	scannedTarget   int
+	cursor          protocol.StripeID // Zero between scans.
+	// foundCount has the shards of the running scan, and previousCount those of the last one.
+	foundCount, previousCount int
+	stalledScanCount          int
+}
+
+// getSpreadTarget is at least 1, because an archive that is too small for a target also reports documents as protected.
+func (d *disperser) getSpreadTarget(level protocol.SpreadLevel) int {
+	if level == protocol.SpreadProtected {
+		return 1
+	}
+	return max(d.getTargetTolerance(), 1)
+}
+
+// checkHandoff returns nil if the receiver may have every copy.
+func (d *disperser) checkHandoff(sender protocol.PeerID, request *protocol.PrepareHandoff) (refusal *protocol.HandoffRefusal) {
+	table, stored := d.getStripes(), d.leader.GetLedger().GetRecords()
+	if request.Spread == protocol.SpreadUnchecked || table.GetStripeCount() == 0 || !d.allowsParity() {
+		return nil
+	}
+	target, cursor := d.getSpreadTarget(request.Spread), stored.NewCursor()
+	for index, ref := range request.Copies {
+		shard := cursor.FindObject(ref.Object)
+		if shard == nil || stored.GetHolder(shard) != sender || table.GetGuard().AdmitsHandoff(shard, request.Receiver, target, d.unapplied) {
+			continue
+		}
+		if refusal == nil {
+			refusal = &protocol.HandoffRefusal{
+				BelowTarget: table.GetGuard().ListRefusedReceivers(shard, d.getSpreadTarget(protocol.SpreadTarget), d.unapplied),
+				Unprotected: table.GetGuard().ListRefusedReceivers(shard, 1, d.unapplied),
+			}
+		}
+		refusal.Indexes = append(refusal.Indexes, index)
+	}
+	return refusal
+}
+
+// trackHandoff makes checkHandoff count a request until the returned function has got its result.
+func (d *disperser) trackHandoff(request *protocol.PrepareHandoff, reply replyFunc) replyFunc {
+	table := d.getStripes()
+	if table.GetStripeCount() == 0 {
+		return reply
+	}
+	type trackedMove struct {
+		stripe protocol.StripeID
+		move   stripes.Move
+	}
+	tracked, cursor := make([]trackedMove, 0, len(request.Copies)), d.leader.GetLedger().GetRecords().NewCursor()
+	for _, ref := range request.Copies {
+		if shard := cursor.FindObject(ref.Object); shard != nil {
+			for stripe := range table.IterateStripesOf(shard) {
+				move := stripes.Move{Object: ref.Object, Receiver: request.Receiver}
+				tracked, d.unapplied[stripe.ID] = append(tracked, trackedMove{stripe.ID, move}), append(d.unapplied[stripe.ID], move)
+			}
+		}
+	}
+	return func(result protocol.Message) {
+		for _, ended := range tracked {
+			if moves := d.unapplied[ended.stripe]; len(moves) == 1 {
+				delete(d.unapplied, ended.stripe)
+			} else {
+				index := slices.Index(moves, ended.move)
+				d.unapplied[ended.stripe] = slices.Delete(moves, index, index+1)
+			}
+		}
+		reply(result)
+	}
+}
+
+func (d *disperser) handleTick() {
+	table, now := d.getStripes(), d.reactor.GetNow()
+	if table.GetStripeCount() == 0 || !d.runsParity() || d.cursor == 0 && now < d.nextScanAt {
+		return
+	}
+	if d.cursor == 0 {
+		// A peer that becomes eligible causes no entry, so an idle group is scanned too, at the longest pause.
+		position, target := d.leader.GetLedger().GetApplied(), d.getSpreadTarget(protocol.SpreadTarget)
+		if d.previousCount == 0 && position == d.scannedPosition && target == d.scannedTarget && now-d.nextScanAt < maxScanPause {
+			return
+		}
+		d.scannedPosition, d.scannedTarget = position, target
+	}
+	d.scanStripes()
+	if d.cursor != 0 {
+		return
+	}
+	if d.stalledScanCount++; d.foundCount == 0 || d.foundCount != d.previousCount {
+		d.stalledScanCount = 0
+	}
+	pause := max(reactor.Backoff{Min: minScanPause, Max: maxScanPause}.GetDelay(d.stalledScanCount), time.Duration(table.GetStripeCount())*scanPausePerStripe)
+	d.nextScanAt, d.previousCount, d.foundCount = now+pause, d.foundCount, 0
+}
+
+// scanStripes advances cursor.
+func (d *disperser) scanStripes() {
+	table, stored, presentCount := d.getStripes(), d.leader.GetLedger().GetRecords(), d.countPresentHolders()
+	start, concentrated, scannedCount := d.cursor, copiesByHolder{}, 0
+	d.cursor = 0
+	for stripe := range table.IterateStripes(start) {
+		if scannedCount++; scannedCount > scannedStripeCount {
+			d.cursor = stripe.ID
+			break
+		}
+		for _, shard := range table.GetGuard().ListConcentratedShards(stripe, d.scannedTarget, presentCount) {
+			concentrated[stored.GetHolder(shard)] = append(concentrated[stored.GetHolder(shard)], shard.Label.GetRef())
+			d.foundCount++
+		}
+	}
+	concentrated.forEachChunk(func(holder protocol.PeerID, copies []protocol.CopyRef) {
+		request := &protocol.DisperseShards{Group: d.group, Copies: copies}
+		reactor.Call(d.reactor, holder, request, d.reactor.ScalePeerTimeout(holder, notificationRetryDelay), func(*protocol.Done, error) {})
+	})
+}
