@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -196,37 +198,48 @@ func TestWriteIsStoredAgainIfItsHolderFailsDuringTheWait(t *testing.T) {
 	}
 }
 
-func TestLostChunkLeavesThePreviousVersionUnlessTheBodyCanBeReadAgain(t *testing.T) {
+func TestLostChunkOfAStreamLeavesThePreviousVersion(t *testing.T) {
 	t.Parallel()
 	a := startConfirmationArchive(t)
-	archive := a.OpenClient(a.GetClientProfilePath(), client.Options{Timeout: 2 * shortTimeout})
+	archive := a.OpenClient(a.GetClientProfilePath(), client.Options{Timeout: shortTimeout})
 	previous := testassert.RequireValue(harness.PutText(t.Context(), a.Client, "bucket/video", "previous", client.PutOptions{}))
-	loseChunk := func(body io.Reader) (result <-chan error, lost protocol.Record) {
-		result = startWrite(func() error {
-			_, err := archive.Put(t.Context(), "bucket/video", body, chunkedOptions)
-			return err
-		})
-		lost = harness.WaitForChunkCount(a.Cluster, 1)[0]
-		a.GetPeer(lost.GetHolder()).Kill()
-		return result, lost
-	}
-	unblock := a.blockParity()
-	result, _ := loseChunk(io.MultiReader(strings.NewReader(letterText)))
-	if err := <-result; !errors.Is(err, client.ErrRefused) || a.StatDocument("bucket/video").Version != previous.Version {
-		t.Fatalf("the put of a stream returned %v, expected ErrRefused and the previous version", err)
-	}
-	harness.WaitForChunkCount(a.Cluster, 0)
-
-	result, lost := loseChunk(strings.NewReader(letterText))
-	a.WaitUntil("the chunk is stored again", func(context.Context) error {
-		for _, chunk := range harness.ListChunkRecords(a.Cluster) {
-			if chunk.Label.Object != lost.Label.Object {
-				return nil
-			}
-		}
-		return errors.New("there is no other chunk")
+	a.blockParity()
+	result := startWrite(func() error {
+		_, err := archive.Put(t.Context(), "bucket/video", io.MultiReader(strings.NewReader(letterText)), chunkedOptions)
+		return err
 	})
+	a.GetPeer(harness.WaitForChunkCount(a.Cluster, 1)[0].GetHolder()).Kill()
+	if err := <-result; !errors.Is(err, client.ErrRefused) || a.StatDocument("bucket/video").Version != previous.Version {
+		t.Errorf("Put returned %v, expected ErrRefused and the previous version", err)
+	}
+}
+
+func TestPutOfALargeFileSendsALostChunkAgain(t *testing.T) {
+	t.Parallel()
+	const chunkCount = 17
+	a, contents := startConfirmationArchive(t), harness.GenerateSeededBytes(1, client.MaxUnchunkedSize+1)
+	unblock, command := a.blockParity(), a.NewCommand("put", "bucket/video", harness.WriteInputFile(t, "video", string(contents)), "--timeout", "10s")
+	testassert.RequireNoError(t, command.Start())
+	a.GetPeer(harness.WaitForChunkCount(a.Cluster, chunkCount)[0].GetHolder()).Kill()
 	unblock()
+	command.WaitForOutput().ExpectExitCode(0)
+	a.expectSurvival("bucket/video", contents, a.GetHolder("bucket/video"))
+}
+
+func TestLargeDocumentIsStoredAgainIfItsManifestIsLost(t *testing.T) {
+	t.Parallel()
+	a, options := startConfirmationArchive(t), chunkedOptions
+	blockParity := sync.OnceValue(a.blockParity)
+	options.Finalize = func(*client.Attributes) error { // It runs between the parity of the chunks and the commit of the manifest.
+		blockParity()
+		return nil
+	}
+	result := startWrite(func() error {
+		_, err := harness.PutText(t.Context(), a.Client, "bucket/video", letterText, options)
+		return err
+	})
+	a.GetPeer(a.waitForVersionAfter("bucket/video", 0).Holder).Kill()
+	blockParity()()
 	testassert.RequireNoError(t, <-result)
 	a.expectSurvival("bucket/video", []byte(letterText), a.GetHolder("bucket/video"))
 }
@@ -326,6 +339,25 @@ func TestRcloneMoveKeepsTheSourceOfAnEqualButUnprotectedDocument(t *testing.T) {
 	unblock()
 	for path, move := range moves {
 		a.WaitUntil("rclone moves "+path, func(context.Context) error { return move() })
+	}
+}
+
+func TestBulkWriterFillsItsStripes(t *testing.T) {
+	t.Parallel()
+	a, documents := startConfirmationArchive(t), testcluster.GenerateDocuments("bucket", 6000, 100)
+	var failureCount atomic.Int64
+	bulk := a.Client.NewBulkWriter(t.Context())
+	for name, contents := range documents {
+		bulk.Put(name, bytes.NewReader(contents), client.PutOptions{}, func(_ client.Info, err error) {
+			if err != nil {
+				failureCount.Add(1)
+			}
+		})
+	}
+	bulk.Flush()
+	_, status := a.WaitForGroup(0)
+	if parity := status.Parity; failureCount.Load() > 0 || parity.UnprotectedCount > 0 || parity.StripeCount > int64(len(documents)/4) {
+		t.Errorf("%d stores failed, and the parity is %+v, expected no unprotected document and at least 4 members in a stripe", failureCount.Load(), parity)
 	}
 }
 
