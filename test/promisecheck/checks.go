@@ -380,7 +380,7 @@ func checkCoverage(history *record) []string {
 	violations, faults := checkReadCoverage(history), sortFaults(history)
 	for _, kind := range []operationKind{kindPut, kindDelete, kindGet, kindStat, kindList} {
 		isExercised := len(faults) > 0 && slices.ContainsFunc(history.Operations, func(call operation) bool {
-			return call.Kind == kind && call.Outcome == outcomeOK && call.Start > faults[0].Start
+			return call.Kind == kind && call.Outcome == outcomeOK && call.Code != codeUnconfirmed && call.Start > faults[0].Start
 		})
 		violations.addIf(!isExercised, "no %s succeeded after the first fault", kind)
 	}

@@ -50,7 +50,8 @@ func checkDiscards(history *record) []string {
 			}
 			isLast := fmt.Sprint(put.Version) == version &&
 				!slices.ContainsFunc(calls, func(other operation) bool {
-					return other.isWrite() && other.End > put.Start && other.interval != put.interval
+					isRestore := other.IfVersion != nil && *other.IfVersion == put.Version // It has the interval of its put.
+					return other.isWrite() && other.End > put.Start && (other.interval != put.interval || isRestore)
 				})
 			violations.addIf(isLast, "%s; the recovery did not serve that version", put.describeCall())
 			replacesRecovered := slices.ContainsFunc(calls, func(read operation) bool {

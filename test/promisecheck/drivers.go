@@ -35,11 +35,11 @@ func (o *operation) setCustody(custody *custodyRecord) {
 }
 
 // newLibraryDriver uses the client package. If repeatsUnknownWrites is set, it repeats such a write once with the same token.
-func newLibraryDriver(connection *client.Client, repeatsUnknownWrites bool) driver {
-	return func(ctx context.Context, call *operation, body []byte) {
+func newLibraryDriver(connection *client.Client, restores *restoreLog, repeatsUnknownWrites bool) driver {
+	perform := func(ctx context.Context, call *operation, body []byte) {
 		token := client.NewToken()
 		err := callLibrary(ctx, connection, call, body, token)
-		if repeatsUnknownWrites && errors.Is(err, client.ErrOutcomeUnknown) {
+		if repeatsUnknownWrites && !call.skipsProtection && errors.Is(err, client.ErrOutcomeUnknown) {
 			// A refusal of the repetition says nothing about the first call.
 			if repeated := callLibrary(ctx, connection, call, body, token); !errors.Is(repeated, client.ErrRefused) {
 				err = repeated
@@ -48,6 +48,16 @@ func newLibraryDriver(connection *client.Client, repeatsUnknownWrites bool) driv
 		if call.Outcome = classifyError(err); err != nil {
 			call.Code, call.Error = client.GetCode(err).String(), err.Error()
 		}
+		if errors.Is(err, client.ErrUnconfirmed) {
+			call.Outcome, call.Code = outcomeOK, codeUnconfirmed
+		}
+	}
+	return func(ctx context.Context, call *operation, body []byte) {
+		if call.Kind != kindPut {
+			perform(ctx, call, body)
+			return
+		}
+		call.strandedVersions = restores.watchPut(call.Object, len(body), func() { perform(ctx, call, body) })
 	}
 }
 
@@ -58,7 +68,15 @@ func callLibrary(ctx context.Context, connection *client.Client, call *operation
 	}
 	switch call.Kind {
 	case kindPut:
-		info, err := connection.Put(ctx, call.Name, bytes.NewReader(body), client.PutOptions{Precondition: precondition, Token: token})
+		var info client.Info
+		var err error
+		if options := (client.PutOptions{Precondition: precondition, Token: token}); call.skipsProtection {
+			writer := connection.NewUnconfirmedBulkWriter(ctx)
+			writer.Put(call.Name, bytes.NewReader(body), options, func(stored client.Info, failure error) { info, err = stored, failure })
+			writer.Flush()
+		} else {
+			info, err = connection.Put(ctx, call.Name, bytes.NewReader(body), options)
+		}
 		call.Version = info.Version
 		return err
 	case kindDelete:
@@ -129,7 +147,10 @@ func newCommandDriver(runner commandRunner, outputPath string) driver {
 			return
 		}
 		call.Outcome, call.Code, call.Error = classifyExitCode(result.exitCode, report.Error.Code), report.Error.Code, report.Error.Message
-		call.Version = report.Version
+		call.Version, call.strandedVersions = report.Version, findVersions(restorePattern, string(result.stderr))
+		if versions := findVersions(unconfirmedPattern, call.Error); call.Outcome == outcomeUnknown && call.Code == codeUnconfirmed && len(versions) > 0 {
+			call.Outcome, call.Version = outcomeOK, versions[0]
+		}
 		if call.Kind == kindStat && call.Outcome == outcomeOK {
 			call.setCustody(&report.custodyRecord)
 		}

@@ -47,6 +47,7 @@ type experiment struct {
 	names         nameSpace
 
 	sweepWorkers      []*worker
+	restores          restoreLog
 	randomStreamCount uint64
 	hotHolder         atomic.Pointer[testbed.Peer] // A recent holder of a hot name.
 	diskMutexes       sync.Map                     // From *testbed.Peer to *sync.Mutex.
@@ -98,14 +99,14 @@ func (e *experiment) newRandom() *rand.Rand {
 }
 
 func (e *experiment) openClient(ctx context.Context) (*client.Client, error) {
-	return client.Open(ctx, e.archive.GetClientProfilePath(), client.Options{Timeout: clientTimeout, SpoolDirectory: e.directory})
+	return client.Open(ctx, e.archive.GetClientProfilePath(), client.Options{Timeout: clientTimeout, SpoolDirectory: e.directory, ReportWarning: e.restores.recordWarning})
 }
 
 // newWorker accepts a nil random for a worker that only reads given names.
 func (e *experiment) newWorker(random *rand.Rand, connection *client.Client, repeatsUnknownWrites bool) *worker {
 	return &worker{
 		experiment: e, random: random, connection: connection,
-		drive: newLibraryDriver(connection, repeatsUnknownWrites), cache: map[string]cachedDocument{},
+		drive: newLibraryDriver(connection, &e.restores, repeatsUnknownWrites), cache: map[string]cachedDocument{},
 	}
 }
 

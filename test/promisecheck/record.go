@@ -93,6 +93,9 @@ type operation struct {
 	Custody   *custodyRecord `json:",omitempty"` // Of a successful stat or ls.
 
 	IsNotModified bool `json:",omitempty"` // Version and Digest come from Cached.
+
+	skipsProtection  bool             // The put only prepares a phase, and returns at its commit.
+	strandedVersions []client.Version // Those that a put has announced to store again.
 }
 
 func (o *operation) isWrite() bool { return o.Kind == kindPut || o.Kind == kindDelete }

@@ -107,7 +107,7 @@ func (w *worker) performOperation(ctx context.Context, call operation) operation
 	call.Object, call.Group, call.Start = w.connection.GetObjectID(call.Name), w.connection.GetGroup(call.Name), w.history.getNow()
 	w.drive(ctx, &call, body)
 	call.End = w.history.getNow()
-	appendTo(w.history, &w.history.Operations, call)
+	appendTo(w.history, &w.history.Operations, splitStores(call)...)
 	if call.Outcome == outcomeOK || call.Outcome == outcomeNotFound {
 		w.cache[call.Name] = cachedDocument{call.Version, call.Digest}
 	}
@@ -117,11 +117,11 @@ func (w *worker) performOperation(ctx context.Context, call operation) operation
 	return call
 }
 
-// storeDocuments repeats a put of each name until it succeeds or its precondition fails.
+// storeDocuments repeats a put of each name until it succeeds or its precondition fails. As in an import, the documents share their stripes.
 func storeDocuments(ctx context.Context, workers []*worker, names []string, ifVersion *client.Version) error {
 	return visitNames(workers, names, func(w *worker, name string) error {
 		for ctx.Err() == nil {
-			call := w.performOperation(ctx, operation{Kind: kindPut, Name: name, IfVersion: ifVersion})
+			call := w.performOperation(ctx, operation{Kind: kindPut, Name: name, IfVersion: ifVersion, skipsProtection: true})
 			if call.Outcome == outcomeOK || call.Outcome == outcomePreconditionFailed {
 				return nil
 			}
