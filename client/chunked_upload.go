@@ -159,10 +159,12 @@ func (u *chunkedUpload) endUpload(ctx context.Context) error {
 }
 
 // closeUpload removes the chunks, unless the manifest may have published them, or a repetition may resume after err.
+// The chunks of a document that does not fit would keep the archive full, and no listing shows them.
 func (u *chunkedUpload) closeUpload(isPublished bool, err error) {
 	u.stopRenewal()
 	code := GetCode(err)
-	isFinal := err == nil || code == CodePreconditionFailed || code == CodeDenied || code == CodeInvalid
+	isFull := operation.IsRefusedByAllPeers(err) || errors.Is(err, ErrUnprotectable)
+	isFinal := err == nil || isFull || code == CodePreconditionFailed || code == CodeDenied || code == CodeInvalid
 	if !isPublished && code != CodeOutcomeUnknown && (isFinal || u.command.ResumeKey == protocol.RequestID{}) {
 		ctx, cancel := context.WithTimeout(u.client.lifetime, endUploadTimeout)
 		defer cancel()
@@ -252,7 +254,7 @@ func (u *chunkedUpload) storeChunk(ctx context.Context, buffer *sealing.ChunkBuf
 		case code == CodePreconditionFailed: // An earlier attempt of the upload has committed that index late.
 		case ctx.Err() != nil:
 			return newCancellationError(ctx.Err())
-		case u.storedCount.Load() > storedCount && code != CodeMissing && (code == CodeOutcomeUnknown || errors.Is(getErrorClass(err), ErrRefused)):
+		case u.storedCount.Load() > storedCount && !errors.Is(err, operation.ErrUploadEnded) && (code == CodeOutcomeUnknown || errors.Is(getErrorClass(err), ErrRefused)):
 		case code == CodeOutcomeUnknown: // That of the document is known.
 			return protocol.NewError(CodeUnreachable, "the group has not confirmed a chunk within %s, so the document is unchanged", c.options.Timeout)
 		default:

@@ -20,6 +20,21 @@ var ErrWrongParity = fmt.Errorf("%w", ErrUndecodable)
 var ErrKeyRotated = protocol.NewError(protocol.CodeSuperseded, "the key of the collection was rotated, so the document is unchanged: "+
 	"store it again, and if that fails too, ask the administrator to run 'custody renew PROFILE'")
 
+// ErrUploadEnded is the refusal of a chunk or a manifest. The group's CodeMissing would report the stored document as lost.
+var ErrUploadEnded = protocol.NewError(protocol.CodeSuperseded,
+	"the upload has lost a chunk, has expired, or was ended by another store of the same file, so this store has changed nothing: repeat it")
+
+// receiverFailure is a CodeNoReceiver after a receiver with space has failed.
+type receiverFailure struct{ error }
+
+func (e receiverFailure) Unwrap() error { return e.error }
+
+// IsRefusedByAllPeers reports whether a store has failed because no peer would accept it, as in a full archive.
+func IsRefusedByAllPeers(err error) bool {
+	_, hasReceiverFailed := errors.AsType[receiverFailure](err)
+	return protocol.GetCode(err) == protocol.CodeNoReceiver && !hasReceiverFailed
+}
+
 var errReplacementDenied = protocol.NewError(protocol.CodeDenied,
 	"the document exists, and role %s does not permit replacing it, even if it is lost: ask a writer, or choose another name", protocol.RoleDepositor)
 
@@ -58,7 +73,7 @@ func newWriteError(code protocol.Code, precondition protocol.Precondition) error
 	case code == protocol.CodeOverloaded:
 		return protocol.NewError(code, "other documents need this one as a shard, so the overwrite waits for the repair of their parity: if that lasts, see 'custody status'")
 	case code == protocol.CodeMissing:
-		return protocol.NewError(code, "the upload has ended or has lost a chunk, so the document is unchanged: store it again")
+		return ErrUploadEnded
 	case code == protocol.CodeNotFound:
 		return protocol.NewError(code, "the document does not exist")
 	case code == protocol.CodeOutcomeUnknown:

@@ -302,6 +302,9 @@ func (s *store) handleStreamFailure(receiver protocol.PeerID, cause error, progr
 	} else if s.acceptedErr != nil { // The refusal of a full peer must not hide the failure of one that had space.
 		s.streamErr = ClassifyError(protocol.CodeNoReceiver, cause, "a receiver failed (%v), and no other accepted the store", s.acceptedErr)
 	}
+	if s.acceptedErr != nil {
+		s.streamErr = receiverFailure{s.streamErr}
+	}
 	isCutShort := s.hasStartedLate && s.retrier.isExpired() && protocol.GetCode(cause) == protocol.CodeUnreachable
 	if isCutShort || s.retrier.getRemaining() < -s.getResolutionTimeout() {
 		s.streamErr = ClassifyError(protocol.CodeUnreachable, cause, "the store made no progress for its timeout of %s", s.client.writeTimeout)
