@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -130,7 +131,7 @@ for whom 'custody whoami' prints it, and not from FILE. Times are the signers' o
 		},
 	}
 	command.Flags().StringVar(&fingerprint, "archive", "", "`fingerprint` of the archive that must have issued every certificate")
-	command.Flags().StringVar(&directory, "against", "", "also compare each document with its file in this `directory`, as 'custody export' writes it")
+	command.Flags().StringVar(&directory, "against", "", "also require that this `directory` has exactly the documents, as 'custody export' writes them")
 	return command
 }
 
@@ -147,8 +148,22 @@ func (a *application) compareFiles(ctx context.Context, directory string, manife
 		return err
 	}
 	tree.AddManifest(manifest)
-	if err := tree.CheckContents(ctx); err != nil || problemCount == 0 {
+	unattested := slices.DeleteFunc(tree.ListUnmatchedPaths(), func(path string) bool {
+		return filepath.Base(path) == filetree.AttributeFileName || isSameFile(path, manifest.Path)
+	})
+	for _, path := range unattested {
+		a.printFileFailure(a.stderr, path, errorCheckFailed, fmt.Errorf("%s does not list it", manifest.Path))
+	}
+	if err := tree.CheckContents(ctx); err != nil || problemCount+len(unattested) == 0 {
 		return err
 	}
-	return newExitError(exitFailure, errorCheckFailed, "the signatures are valid, but %d of the %d documents have no equal file in %s", problemCount, len(manifest.Entries), directory)
+	return newExitError(exitFailure, errorCheckFailed, "the signatures are valid, but %d of the %d documents have no equal file in %s, and %d files there are not attested",
+		problemCount, len(manifest.Entries), directory, len(unattested))
+}
+
+// isSameFile is false if path is a symbolic link.
+func isSameFile(path, otherPath string) bool {
+	status, err := os.Lstat(path)
+	otherStatus, otherErr := os.Stat(otherPath)
+	return err == nil && otherErr == nil && os.SameFile(status, otherStatus)
 }

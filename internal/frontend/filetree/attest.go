@@ -30,6 +30,10 @@ func CollectEvidence(ctx context.Context, archive *client.Client, prefix string,
 			digest, deposit, err = reader.VerifyContents(io.Discard)
 			return err
 		}, func(ctx context.Context, info client.Info, err error) {
+			if client.GetCode(err) == client.CodeNotFound { // It was deleted since the listing, which could have omitted it too.
+				tracker.foundCount.Add(-1)
+				return
+			}
 			if err != nil {
 				tracker.recordFailure(ctx, classifyReadError(err), info.Name, err)
 				return

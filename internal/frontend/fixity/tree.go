@@ -23,6 +23,8 @@ type Tree struct {
 	directory string
 	files     map[string]fs.FileInfo // By relative path, with slashes.
 	entries   map[string][]*Entry
+	// specialPaths are those of the symbolic links, and of every other entry that is neither a regular file nor a directory.
+	specialPaths []string
 	// reportProblem receives a local path. It may run concurrently.
 	reportProblem func(path string, err error)
 }
@@ -35,9 +37,12 @@ func ListTree(ctx context.Context, directory string, reportProblem func(path str
 	}
 	tree := &Tree{directory: directory, files: map[string]fs.FileInfo{}, entries: map[string][]*Entry{}, reportProblem: reportProblem}
 	return tree, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			relative, _ := filepath.Rel(directory, path) // WalkDir has joined them.
+		switch relative, _ := filepath.Rel(directory, path); { // WalkDir has joined them.
+		case err != nil || entry.IsDir():
+		case entry.Type().IsRegular():
 			tree.files[filepath.ToSlash(relative)], err = entry.Info()
+		default:
+			tree.specialPaths = append(tree.specialPaths, filepath.ToSlash(relative))
 		}
 		return cmp.Or(err, ctx.Err())
 	})
@@ -59,6 +64,16 @@ func (t *Tree) AddManifest(manifest *Manifest) (matched map[string][]*Entry) {
 		}
 	}
 	return matched
+}
+
+// ListUnmatchedPaths returns the local path of everything but a directory that no added manifest lists.
+func (t *Tree) ListUnmatchedPaths() (paths []string) {
+	for _, relative := range slices.Concat(slices.Sorted(maps.Keys(t.files)), t.specialPaths) {
+		if t.entries[relative] == nil {
+			paths = append(paths, t.getLocalPath(relative))
+		}
+	}
+	return paths
 }
 
 // CheckContents reads each file of the added manifests once, and reports those that differ.
