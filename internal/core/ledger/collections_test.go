@@ -142,7 +142,7 @@ func TestAHoldAdmitsNoNewNameWhileARecoveryAwaitsAPeer(t *testing.T) {
 	f := newUploadFixture(t)
 	f.beginGeneration()
 	f.applyCommand(writer, &protocol.RecordProgress{OpensGroup: true, ConfirmsAbsence: true})
-	store, upload := f.newCollectionStore("a", 1), &protocol.OpenUpload{Object: getCollectionObjectID("a")}
+	store, upload := f.newCollectionStore("a", 1), &protocol.OpenUpload{Upload: protocol.NewChunkID(getCollectionObjectID("a"), 1, 1, 0).GetChunkPrefix()}
 	expectAdmission := func(isAdmitted bool) {
 		t.Helper()
 		for _, command := range []protocol.Command{store, upload} {

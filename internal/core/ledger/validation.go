@@ -157,15 +157,15 @@ func (l *Ledger) CheckCommand(command protocol.Command) *protocol.Error {
 	case *protocol.Delete:
 		return l.checkToken(command.Token)
 	case *protocol.PrepareStore:
-		for index := range command.Items {
-			if id := command.Items[index].Object; l.mayAdoptHeldObject(id) && l.records.FindObject(id) == nil {
-				return l.newHeldAdoptionError()
+		for index := 0; l.recovery.IsRunning() && index < len(command.Items); index++ {
+			if refusal := l.collections.CheckCreateInRecovery(command.Items[index].Object, l.route.Group); refusal != nil {
+				return refusal
 			}
 		}
 		return l.uploads.CheckItemFormats(command.Items)
 	case *protocol.OpenUpload:
-		if l.mayAdoptHeldObject(command.Object) {
-			return l.newHeldAdoptionError()
+		if l.recovery.IsRunning() {
+			return l.collections.CheckCreateInRecovery(command.Upload.GetChunkID(0), l.route.Group)
 		}
 		return nil
 	case *protocol.DiscardOrphanedChunks:
@@ -183,17 +183,6 @@ func (l *Ledger) CheckCommand(command protocol.Command) *protocol.Error {
 	default:
 		return nil
 	}
-}
-
-// mayAdoptHeldObject reports whether the create of an object could displace a held document that an awaited peer has.
-// The consent to confirm absences does not end a hold.
-func (l *Ledger) mayAdoptHeldObject(id protocol.ObjectID) bool {
-	return l.recovery.IsRunning() && l.collections.IsUnderHold(id)
-}
-
-func (l *Ledger) newHeldAdoptionError() *protocol.Error {
-	return protocol.NewError(protocol.CodeUnrecovered, "the collection is under a hold, and a peer that the recovery of group %d awaits may have a document of this name: "+
-		"the administrator must bring back or revoke the awaited peers, and finish 'custody recover-group %[1]d'", l.route.Group)
 }
 
 // checkToken refuses a token that is ahead of this ledger, because GetProvenCommit takes the token of a delete as proof of a commit.

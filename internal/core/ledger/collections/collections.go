@@ -53,6 +53,16 @@ func (t *Table) CheckDiscard(ids []protocol.ObjectID) *protocol.Error {
 	return nil
 }
 
+// CheckCreateInRecovery refuses an object without a record that could displace a held one on a peer which the running recovery awaits.
+// The consent to confirm absences does not end a hold.
+func (t *Table) CheckCreateInRecovery(id protocol.ObjectID, group protocol.GroupID) *protocol.Error {
+	if !t.IsUnderHold(id) || t.records.FindObject(id) != nil {
+		return nil
+	}
+	return protocol.NewError(protocol.CodeUnrecovered, "the collection is under a hold, and a peer that the recovery of group %d awaits may have a document of this name: "+
+		"the administrator must bring back or revoke the awaited peers, and finish 'custody recover-group %[1]d'", group)
+}
+
 // RedactOutdatedItems returns items without the attributes that an outdated key has sealed, which a revoked credential could open in the log.
 // CheckItem refuses those items at any later position, because MinGeneration only rises. It does not modify items.
 func (t *Table) RedactOutdatedItems(items []protocol.StoreItem) []protocol.StoreItem {
