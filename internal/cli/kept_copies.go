@@ -21,7 +21,7 @@ type keptCopyOptions struct {
 
 func (o *keptCopyOptions) addFlags(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringVar(&o.savedID, "save", "", "write the kept copy with this `ID` to the file of --output")
+	flags.StringVar(&o.savedID, "save", "", "write the document that has the kept copy with this `ID` to the file of --output")
 	flags.StringVar(&o.outputPath, "output", "", "`file` for --save, which gets mode 0600")
 	flags.StringSliceVar(&o.discardedIDs, "discard", nil, "wipe the kept copies with these `IDs` for good")
 	flags.BoolVar(&o.discardsAll, "discard-all", false, "wipe every kept copy of the group for good")

@@ -106,6 +106,9 @@ func (a *application) printRecoveryDetails(row groupRecovery) (err error) {
 		printLine("Group %d keeps %d copies that it does not serve and cannot prove obsolete. See --save and --discard.", row.Group, len(row.KeptCopies))
 	}
 	for _, kept := range row.KeptCopies {
+		if kept.IsChunk {
+			kept.Name = "(a chunk of a large document, which --save writes whole)"
+		}
 		if kept.Damage != "" {
 			printLine("  %s recorded on peer %s, but no readable copy was found  %s", kept.ID, kept.Holder, kept.Name)
 		} else {

@@ -16,7 +16,7 @@ func (l *Ledger) getRecoveryOrEmpty() *recoverystate.State {
 	}
 	return recoverystate.New(recoverystate.Ledger{
 		Records: l.records, Transfers: l.transfers, Stripes: l.stripes, Requests: &l.requests, Keys: &l.keys, Timeline: &l.timeline,
-		GetApplied: l.GetApplied, GetGroupConfig: l.GetGroupConfig, ReleaseCopy: l.releaseCopy, HasCommittedCopy: l.HasCommittedCopy,
+		GetApplied: l.GetApplied, GetGroupConfig: l.GetGroupConfig, GetFormat: l.GetFormat, ReleaseCopy: l.releaseCopy, HasCommittedCopy: l.HasCommittedCopy,
 		RecordOutcome: func() { l.lastOutcome = l.applied },
 	})
 }

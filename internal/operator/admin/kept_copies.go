@@ -23,6 +23,8 @@ type RecordedCopy struct {
 	SealedSize int64           `json:"sealed_size" table:"size"`
 	// Damage is empty or the name of a protocol.Code: that of CodeUnrecovered if a recovery found only the record or the label of the copy.
 	Damage string `json:"damage,omitempty"`
+	// IsChunk means that the copy is only one part of a large document.
+	IsChunk bool `json:"is_chunk,omitempty" table:"-"`
 
 	ref         protocol.CopyRef
 	isDecodable bool
@@ -35,6 +37,7 @@ func (a *Admin) DescribeRecords(records []protocol.Record) ([]RecordedCopy, erro
 		record, label := &records[index], records[index].Label
 		copies[index] = RecordedCopy{
 			ID: fmt.Sprintf("%s.%d", label.Object, label.Version), Holder: record.GetHolder(), SealedSize: label.Size, ref: label.GetRef(), isDecodable: record.IsDecodable,
+			IsChunk: label.Object.IsChunk(),
 		}
 		if record.Damage != protocol.CodeOK {
 			copies[index].Damage = record.Damage.String()

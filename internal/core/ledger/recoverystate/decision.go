@@ -79,6 +79,18 @@ func decideVersions(generation protocol.Generation, sources ...source) (served *
 	return served, quarantined
 }
 
+// takeWithheldChunk serves the highest intact version of a chunk that has no candidate, unless a delete has withheld it. No client has acted
+// on its absence: a chunk is visible only through a manifest, which lists its keyed hash. Without one it is orphaned.
+func takeWithheldChunk(quarantined []protocol.KnownVersion, tombstone protocol.Tombstone) (served *protocol.Record, remaining []protocol.KnownVersion) {
+	for index, known := range quarantined {
+		if version := known.Record.Label.Version; known.Verdict == protocol.VersionWithheld && known.Record.Damage == protocol.CodeOK &&
+			!version.IsAlias() && version >= tombstone.Limits.WithheldBelow {
+			return &known.Record, slices.Delete(quarantined, index, index+1)
+		}
+	}
+	return nil, quarantined
+}
+
 // copyRank orders the copies of one version.
 type copyRank uint8
 

@@ -9,7 +9,7 @@
 //   - A label shows that bytes exist, but not that their store committed. It therefore ends no other version.
 //   - The last entries of a source replica may not have committed. They decide what is served, and never what is wiped.
 //   - decideVersions is the only function that chooses between versions. Its result does not depend on the order
-//     or the repetition of its sources, so a merge and an adoption can be interrupted and repeated.
+//     or the repetition of its sources, so a merge and an adoption can be interrupted and repeated. Where it serves no version of a chunk, takeWithheldChunk may.
 //   - A parity object has no versions to choose between, and is never quarantined. Package stripes has its rules.
 //   - A peer that has not been asked may have a newer version. The group is therefore closed to reads and writes
 //     until a RecordProgress opens it.
@@ -47,6 +47,7 @@ type Ledger struct {
 
 	GetApplied     func() protocol.Position
 	GetGroupConfig func() protocol.GroupConfig
+	GetFormat      func() protocol.FormatVersion
 	// ReleaseCopy cancels the handoff of a recorded copy that is about to be replaced, and lists the copy for wiping.
 	ReleaseCopy func(*records.Object)
 	// HasCommittedCopy reports whether the ledger records ref on holder, or awaits its wipe there.

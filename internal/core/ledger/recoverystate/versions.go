@@ -51,6 +51,9 @@ func (t *versionTable) findListedVersion(id protocol.ObjectID, version protocol.
 // addSource replaces the record and the quarantined versions of an object by the result of decideVersions.
 func (t *versionTable) addSource(id protocol.ObjectID, added source) {
 	served, quarantined := decideVersions(t.ledger.getGeneration(), t.getSource(id), added)
+	if served == nil && id.IsChunk() && t.ledger.GetFormat() >= protocol.FormatTolerance {
+		served, quarantined = takeWithheldChunk(quarantined, t.metadata.tombstones[id])
+	}
 	if current := t.ledger.Records.FindObject(id); current != nil && served != nil && current.Label == served.Label && current.Damage == served.Damage {
 		t.ledger.Records.DescribeObject(&protocol.Describe{Object: id, Version: served.Label.Version, Name: served.Name, Attributes: served.Attributes})
 	} else {
