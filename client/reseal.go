@@ -3,11 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/cipher"
 	"errors"
 	"fmt"
-	"io"
+	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -22,6 +22,8 @@ const (
 	maxWaveSize  = 1 << 30
 
 	resealConcurrency = 32
+	// maxWaveRoundCount bounds the stores of one document whose holders keep failing.
+	maxWaveRoundCount = 8
 )
 
 // KeyGeneration numbers the keys of a collection from 1. It is 0 outside a collection.
@@ -31,8 +33,10 @@ type KeyGeneration = protocol.KeyGeneration
 type ResealOptions struct {
 	// Directory is the parent of the encrypted copies that outlast an interruption, and by default Options.SpoolDirectory. A repetition needs the same.
 	Directory string
-	OnStored  func(Info)
-	OnFailure func(name string, err error)
+	// RestoresAbsent stores the copies of the documents that a rebuilt group no longer records, although they may have been deleted.
+	RestoresAbsent bool
+	OnStored       func(Info)
+	OnFailure      func(name string, err error)
 }
 
 // ResealResult counts the documents of ResealCollection.
@@ -42,7 +46,7 @@ type ResealResult struct {
 }
 
 // ResealCollection stores each document that has a key generation below generation again, with a new content key, its attributes and its evidence.
-// It never replaces a version that it has not read. It succeeds only once a complete listing has found no such document,
+// It never replaces a version that it has not read. It succeeds only once a complete listing has found no such document, each new version is readable,
 // and each one that parity protected is protected again. A repetition repairs the new versions that have lost their holders before then.
 func (c *Client) ResealCollection(ctx context.Context, collection string, generation KeyGeneration, options ResealOptions) (ResealResult, error) {
 	if own := c.keys.SelectByName(collection).GetGeneration(); own < generation {
@@ -65,6 +69,8 @@ func (c *Client) ResealCollection(ctx context.Context, collection string, genera
 	}
 }
 
+// resealer removes a local copy in two places, each of which has proof: settleDocument that the new
+// version is safe, and settleUnlistedCopy that a client has deleted or overwritten the document.
 type resealer struct {
 	client     *Client
 	options    ResealOptions
@@ -78,27 +84,42 @@ type resealer struct {
 
 // waveDocument has an earlier key, or a copy that an earlier run has left.
 type waveDocument struct {
-	Record               // Version is the one that the next store replaces.
-	saved     *localCopy // Nil until the document has been read.
-	isAwaited bool       // The current version has the new key, and the waiter has it.
+	Record                // Version is the one that the next store replaces.
+	saved      *localCopy // Nil until the document has been read.
+	isOutdated bool
+	isDamaged  bool // The current version has the new key, and may be lost.
+	isSettled  bool // This pass does nothing more with it.
 }
 
 // runPass returns the number of documents that it has found unfinished.
 func (r *resealer) runPass(ctx context.Context, prefix string) (unfinishedCount int, listingErr error) {
+	unlisted, err := r.copies.listPaths()
+	if err != nil {
+		return 0, err
+	}
 	var wave []*waveDocument
 	var waveSize int64
 	for record, err := range r.client.List(ctx, ListOptions{Prefix: prefix, RecordsOnly: true, ContinueOnError: true}) {
+		document := &waveDocument{Record: record}
+		if err == nil {
+			document.isOutdated, err = r.hasOutdatedPart(ctx, record.Info)
+		}
 		if listingErr = cmp.Or(listingErr, err); err != nil {
 			continue
 		}
-		saved, err := r.copies.findCopy(record.Info)
-		if err != nil {
+		if document.saved, err = r.copies.findCopy(record.Info); err != nil {
 			return unfinishedCount, err
 		}
-		if saved == nil && record.KeyGeneration >= r.generation {
+		id := record.ObjectID.String()
+		unlisted[id] = slices.DeleteFunc(unlisted[id], func(path string) bool { return document.saved != nil && path == document.saved.path })
+		// A recovery may have brought back an earlier version than another copy has. A store would make that look like an overwrite.
+		if len(unlisted[id]) > 0 {
 			continue
 		}
-		unfinishedCount, wave, waveSize = unfinishedCount+1, append(wave, &waveDocument{Record: record, saved: saved}), waveSize+record.Size
+		if delete(unlisted, id); document.saved == nil && !document.isOutdated {
+			continue
+		}
+		unfinishedCount, wave, waveSize = unfinishedCount+1, append(wave, document), waveSize+record.Size
 		if len(wave) == maxWaveCount || waveSize >= maxWaveSize {
 			if err := r.runWave(ctx, wave); err != nil {
 				return unfinishedCount, err
@@ -106,114 +127,225 @@ func (r *resealer) runPass(ctx context.Context, prefix string) (unfinishedCount 
 			wave, waveSize = nil, 0
 		}
 	}
-	return unfinishedCount, cmp.Or(r.runWave(ctx, wave), listingErr)
+	if err := cmp.Or(r.runWave(ctx, wave), listingErr); err != nil {
+		return unfinishedCount, err
+	}
+	paths := slices.Concat(slices.Collect(maps.Values(unlisted))...)
+	return unfinishedCount + len(paths), concurrency.VisitItems(ctx, paths, resealConcurrency, func(ctx context.Context, _ int, path string) error {
+		name, err := r.settleUnlistedCopy(ctx, path)
+		return r.recordResult(ctx, name, err)
+	})
+}
+
+// hasOutdatedPart includes the chunks, because an upload that has begun under one generation can be completed under the next.
+func (r *resealer) hasOutdatedPart(ctx context.Context, info Info) (bool, error) {
+	if info.KeyGeneration < r.generation || !info.Link.IsManifest() {
+		return info.KeyGeneration < r.generation, nil
+	}
+	chunks, _, err := r.client.listChunks(ctx, info.Link.Upload)
+	// A chunk that a recovery has adopted without its attributes has generation 0.
+	return slices.ContainsFunc(chunks, func(chunk protocol.Record) bool { return protocol.GetKeyGeneration(chunk.Attributes) < r.generation }), err
 }
 
 // runWave keeps the copy of each document until parity protects its new version, whose only holder may fail before then.
 func (r *resealer) runWave(ctx context.Context, wave []*waveDocument) error {
-	waiter := r.client.NewProtectionWaiter()
-	var waitErr error
-	for documents := wave; len(documents) > 0; {
-		err := concurrency.VisitItems(ctx, documents, resealConcurrency, func(ctx context.Context, _ int, document *waveDocument) error {
-			return r.resealDocument(ctx, document, waiter)
+	visitWave := func(visit func(context.Context, *waveDocument) error) error {
+		err := concurrency.VisitItems(ctx, wave, resealConcurrency, func(ctx context.Context, _ int, document *waveDocument) error {
+			err := visit(ctx, document)
+			document.isSettled = document.isSettled || err != nil
+			return r.recordResult(ctx, document.Name, err)
 		})
-		if err != nil {
+		wave = slices.DeleteFunc(wave, func(document *waveDocument) bool { return document.isSettled })
+		return err
+	}
+	for roundCount := 1; len(wave) > 0; roundCount++ {
+		if err := visitWave(r.resealDocument); err != nil {
 			return err
 		}
-		var stranded map[ObjectID]Version
-		stranded, waitErr = waiter.Wait(ctx)
-		documents = slices.DeleteFunc(slices.Clone(wave), func(document *waveDocument) bool { return stranded[document.ObjectID] == 0 })
-	}
-	if waitErr != nil && !errors.Is(waitErr, ErrUnprotectable) {
-		return waitErr
-	}
-	pending, exposedCount := waiter.collectPending(), 0
-	for _, document := range wave {
-		switch {
-		case !document.isAwaited:
-		case pending[document.ObjectID] && document.saved.wasProtected() && !errors.Is(waitErr, ErrParityOff):
-			exposedCount++
-		default:
-			if err := os.Remove(document.saved.path); err != nil {
-				return err
-			}
+		waiter := r.client.NewProtectionWaiter()
+		for _, document := range wave {
+			waiter.Add(document.Info)
 		}
-	}
-	if exposedCount > 0 {
-		return fmt.Errorf("%d documents have lost their parity, so keep their copies in %s: %w", exposedCount, r.copies.path, waitErr)
+		stranded, waitErr := waiter.Wait(ctx)
+		if err := cmp.Or(r.client.checkActive(ctx), r.client.CheckLink(waitErr)); err != nil {
+			return addContextError(ctx, err)
+		}
+		if err := visitWave(r.refreshRecord); err != nil {
+			return err
+		}
+		r.checkHolders(ctx, wave, stranded)
+		pending := waiter.collectPending()
+		if err := visitWave(func(_ context.Context, document *waveDocument) error {
+			return document.settleDocument(pending[document.ObjectID], waitErr)
+		}); err != nil {
+			return err
+		}
+		switch isDamaged := func(document *waveDocument) bool { return document.isDamaged }; {
+		case len(wave) > 0 && !slices.ContainsFunc(wave, isDamaged):
+			return fmt.Errorf("%d documents have lost their parity, so keep their copies in %s: %w", len(wave), r.copies.path, waitErr)
+		case len(wave) > 0 && roundCount == maxWaveRoundCount:
+			return protocol.NewError(CodeHolderUnreachable, "the holders of new versions have failed %d times, so keep the %d copies in %s", roundCount, len(wave), r.copies.path)
+		}
 	}
 	return nil
 }
 
-// resealDocument returns only an error that the other documents would meet too. A document that is already awaited is stranded.
-func (r *resealer) resealDocument(ctx context.Context, document *waveDocument, waiter *ProtectionWaiter) (err error) {
-	isOutdated := document.KeyGeneration < r.generation
-	if document.saved == nil {
-		err = r.saveDocument(ctx, document)
+// refreshRecord leaves a document to the next pass if its version is no longer the awaited one.
+func (r *resealer) refreshRecord(ctx context.Context, document *waveDocument) error {
+	switch record, err := r.client.StatRecord(ctx, document.Name); {
+	case GetCode(err) == CodeUnrecovered:
+		document.Damage = CodeUnrecovered
+	case err != nil:
+		return err
+	case record.Version != document.Version:
+		document.isSettled = true
+	default:
+		document.Record = record
 	}
-	if document.saved != nil && (isOutdated || document.isAwaited) {
-		err = r.storeDocument(ctx, document)
-	}
-	document.isAwaited = err == nil && document.saved != nil
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	switch code := GetCode(err); {
-	case document.isAwaited:
-		waiter.Add(document.Info)
-		if isOutdated {
-			r.StoredCount++
-			if r.options.OnStored != nil {
-				r.options.OnStored(document.Info)
-			}
+	return nil
+}
+
+func (r *resealer) checkHolders(ctx context.Context, wave []*waveDocument, stranded map[ObjectID]Version) {
+	var records []*Record
+	for _, document := range wave {
+		if document.Damage != CodeUnrecovered {
+			records = append(records, &document.Record)
 		}
+	}
+	r.client.NewCopyChecker(ctx).CheckRecords(records)
+	for _, document := range wave {
+		document.isDamaged = document.Damage != CodeOK || stranded[document.ObjectID] != 0
+	}
+}
+
+// settleDocument removes the copy of a readable version that is protected, or can be no safer than the one that it has replaced.
+func (d *waveDocument) settleDocument(isPending bool, waitErr error) error {
+	needsParity := !errors.Is(waitErr, ErrParityOff) && (d.saved.wasProtected() || !errors.Is(waitErr, ErrUnprotectable))
+	if d.isDamaged || isPending && needsParity {
+		return nil
+	}
+	d.isSettled = true
+	return os.Remove(d.saved.path)
+}
+
+// recordResult returns only an error that the other documents would meet too.
+func (r *resealer) recordResult(ctx context.Context, name string, err error) error {
+	switch code := GetCode(err); {
 	case err == nil, code == CodeNotFound, code == CodePreconditionFailed, code == CodeSuperseded: // A writer has come first. The next pass checks its version.
 	case code == CodeDenied || ctx.Err() != nil || r.client.CheckLink(err) != nil:
 		return err
 	default:
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
 		r.FailedCount, r.firstFailure = r.FailedCount+1, cmp.Or(r.firstFailure, err)
 		if r.options.OnFailure != nil {
-			r.options.OnFailure(document.Name, err)
+			r.options.OnFailure(name, err)
 		}
 	}
 	return nil
 }
 
-// saveDocument saves no copy if the current version needs no new key.
-func (r *resealer) saveDocument(ctx context.Context, document *waveDocument) error {
-	reader, err := r.client.Get(ctx, document.Name, GetOptions{})
-	if err != nil {
+func (r *resealer) resealDocument(ctx context.Context, document *waveDocument) (err error) {
+	if document.saved == nil {
+		if document.saved, err = r.saveDocument(ctx, document.Record); err != nil {
+			return err
+		}
+	}
+	if !document.isOutdated && !document.isDamaged {
+		return nil
+	}
+	if document.Info, err = r.storeCopy(ctx, document.saved, document.Info); err != nil {
 		return err
 	}
-	defer reader.Close()
-	if reader.KeyGeneration < r.generation {
-		document.Info = reader.Info
-		document.saved, err = r.copies.saveCopy(reader, document.IsProtected)
+	if document.isOutdated {
+		r.countStore(document.Info)
 	}
-	return err
+	document.isOutdated, document.isDamaged = false, false
+	return nil
 }
 
-func (r *resealer) storeDocument(ctx context.Context, document *waveDocument) error {
-	file, err := os.Open(document.saved.path)
+func (r *resealer) countStore(stored Info) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.StoredCount++
+	if r.options.OnStored != nil {
+		r.options.OnStored(stored)
+	}
+}
+
+func (r *resealer) saveDocument(ctx context.Context, listed Record) (*localCopy, error) {
+	reader, err := r.client.Get(ctx, listed.Name, GetOptions{})
 	if err != nil {
-		return err
+		return nil, err
+	}
+	defer reader.Close()
+	if reader.Version != listed.Version {
+		return nil, protocol.NewError(CodeSuperseded, "version %d was overwritten after the listing", listed.Version)
+	}
+	return r.copies.saveCopy(reader, listed.IsProtected)
+}
+
+// storeCopy replaces the version that replaced describes, and keeps its attributes. After an error it returns replaced.
+func (r *resealer) storeCopy(ctx context.Context, saved *localCopy, replaced Info) (Info, error) {
+	file, err := os.Open(saved.path)
+	if err != nil {
+		return replaced, err
 	}
 	defer file.Close()
-	options := PutOptions{Precondition: RequireVersion(document.Version), ModifiedAt: document.ModifiedAt, ExpectedSize: document.Size}
-	if options.Evidence, err = document.saved.readEvidence(file, document.Info); err != nil {
-		return err
+	options := PutOptions{Precondition: RequireRecordedVersion(replaced.Version), ModifiedAt: replaced.ModifiedAt, ExpectedSize: replaced.Size}
+	options.skipsProtection = replaced.Size <= MaxUnchunkedSize // The documents of a wave share stripes, and chunks fill their own.
+	if options.Evidence, err = saved.readEvidence(file, replaced); err != nil {
+		return replaced, err
 	}
 	options.Finalize = func(attributes *Attributes) error {
-		if attributes.Fingerprint != document.Fingerprint {
-			return document.saved.newDamageError()
+		if attributes.Fingerprint != replaced.Fingerprint {
+			return saved.newDamageError()
 		}
 		link := attributes.Link
-		*attributes = document.Attributes
+		*attributes = replaced.Attributes
 		attributes.Link = link
 		return nil
 	}
-	stored, err := r.client.Put(ctx, document.Name, cipher.StreamReader{S: document.saved.newKeyStream(), R: io.LimitReader(file, document.Size)}, options)
-	if err == nil {
-		document.Info = stored
+	stored, err := r.client.Put(ctx, replaced.Name, saved.newReader(file, replaced.Size), options)
+	if err != nil {
+		return replaced, err
 	}
-	return err
+	return stored, nil
+}
+
+// settleUnlistedCopy takes a copy that a complete listing has matched with no document. Only within one generation of its group does that prove a delete or an overwrite.
+func (r *resealer) settleUnlistedCopy(ctx context.Context, path string) (name string, err error) {
+	c := r.client
+	saved, source, err := r.copies.openCopy(path)
+	if err != nil {
+		return path, err
+	}
+	name, group := cmp.Or(source.Name, source.ObjectID.String()), source.ObjectID.GetGroup(c.groupCount)
+	var current Record
+	sealed, err := callGroup[*protocol.Record](ctx, c, group, &protocol.GetRecord{Object: source.ObjectID}, c.options.Timeout)
+	if err == nil {
+		current, err = c.openRecord(name, sealed)
+	}
+	if err != nil && GetCode(err) != CodeNotFound {
+		return name, wrapError("stat", name, err)
+	}
+	generation := c.session.GetApplied(group).GetGeneration()
+	switch {
+	case r.copies.getPath(current.Info, filepath.Ext(path)) == path: // The next pass lists it.
+		return name, nil
+	case generation == source.GroupGeneration, current.Version > cmp.Or(source.Version, Version(protocol.NewPosition(generation, 0))):
+		return name, os.Remove(path)
+	case source.Name == "":
+		return name, protocol.NewError(CodeUnrecovered, "group %d was rebuilt without object %s, whose name its local copy lacks: "+
+			"store the document from its original, or remove %s to give it up", group, name, path)
+	case !r.options.RestoresAbsent:
+		return name, protocol.NewError(CodeUnrecovered, "group %d was rebuilt without the latest version of %q, so it was lost or deleted: "+
+			"remove %s if it was deleted, and pass --restore-absent to store the other local copies", group, name, path)
+	}
+	source.Version = current.Version
+	stored, err := r.storeCopy(ctx, saved, source.Info)
+	if err == nil {
+		r.countStore(stored)
+	}
+	return name, err
 }

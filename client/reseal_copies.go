@@ -1,19 +1,24 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"encoding/binary"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"custody/internal/access/sealing"
 	"custody/internal/base/fsutil"
+	"custody/internal/protocol"
 )
 
 // The extension of a copy tells whether parity protected the version that it was read from.
@@ -31,12 +36,26 @@ type copyDirectory struct {
 }
 
 // localCopy is a file of a copyDirectory. Its name and its key follow from the document's ID and contents.
-// It has the contents under block, and then the evidence under evidenceCipher.
+// It has the contents under block, then a copySource under trailerCipher, and then the size of that in 4 bytes.
+// A file of release ba9d0474 has only the evidence after the contents.
 type localCopy struct {
-	path           string
-	block          cipher.Block
-	evidenceCipher cipher.AEAD
+	path          string
+	block         cipher.Block
+	trailerCipher cipher.AEAD
 }
+
+// copySource describes the version that a localCopy was read from, so that it can be stored without a record.
+type copySource struct {
+	Info
+	Evidence []byte
+	// GroupGeneration is at most that of the group which served the version.
+	GroupGeneration protocol.Generation
+}
+
+const (
+	trailerLengthSize = 4
+	maxCopySourceSize = 1 << 20
+)
 
 // openCopyDirectory finds the directory of an earlier run for prefix in parent, and removes its incomplete files.
 func (c *Client) openCopyDirectory(parent, prefix string) (*copyDirectory, error) {
@@ -50,7 +69,7 @@ func (c *Client) openCopyDirectory(parent, prefix string) (*copyDirectory, error
 	}
 	entries, err := os.ReadDir(d.path)
 	for _, entry := range entries {
-		if extension := filepath.Ext(entry.Name()); extension != protectedExtension && extension != unprotectedExtension && entry.Name() != fsutil.LockFileName {
+		if !isCopyPath(entry.Name()) && entry.Name() != fsutil.LockFileName {
 			err = errors.Join(err, os.Remove(filepath.Join(d.path, entry.Name())))
 		}
 	}
@@ -60,9 +79,25 @@ func (c *Client) openCopyDirectory(parent, prefix string) (*copyDirectory, error
 	return d, nil
 }
 
-// closeDirectory removes the copies only if isFinished.
-func (d *copyDirectory) closeDirectory(isFinished bool) error {
-	if err := d.lock.Close(); err != nil || !isFinished {
+func isCopyPath(path string) bool {
+	return filepath.Ext(path) == protectedExtension || filepath.Ext(path) == unprotectedExtension
+}
+
+// listPaths returns the paths of the copies by the object ID in their names.
+func (d *copyDirectory) listPaths() (map[string][]string, error) {
+	entries, err := os.ReadDir(d.path)
+	paths := map[string][]string{}
+	for _, entry := range entries {
+		if id, _, _ := strings.Cut(entry.Name(), "-"); isCopyPath(entry.Name()) {
+			paths[id] = append(paths[id], filepath.Join(d.path, entry.Name()))
+		}
+	}
+	return paths, err
+}
+
+// closeDirectory removes the directory if isEmpty, which means that it has no copy.
+func (d *copyDirectory) closeDirectory(isEmpty bool) error {
+	if err := d.lock.Close(); err != nil || !isEmpty {
 		return err
 	}
 	return os.RemoveAll(d.path)
@@ -76,11 +111,28 @@ func (d *copyDirectory) getPath(info Info, extension string) string {
 func (d *copyDirectory) newCopy(info Info, path string) *localCopy {
 	// These calls fail only for invalid sizes.
 	key := d.client.keys.DeriveCopyKey(info.ObjectID, info.Fingerprint)
-	evidenceKey, _ := hkdf.Expand(sha256.New, key, "evidence", sealing.KeySize)
+	trailerKey, _ := hkdf.Expand(sha256.New, key, "evidence", sealing.KeySize)
 	block, _ := aes.NewCipher(key)
-	evidenceBlock, _ := aes.NewCipher(evidenceKey)
-	evidenceCipher, _ := cipher.NewGCMWithRandomNonce(evidenceBlock)
-	return &localCopy{path, block, evidenceCipher}
+	trailerBlock, _ := aes.NewCipher(trailerKey)
+	trailerCipher, _ := cipher.NewGCMWithRandomNonce(trailerBlock)
+	return &localCopy{path, block, trailerCipher}
+}
+
+// openCopy is the inverse of getPath. If the file has no copySource, the result has only its ObjectID and Fingerprint.
+func (d *copyDirectory) openCopy(path string) (saved *localCopy, source copySource, err error) {
+	var id, fingerprint []byte
+	if _, err := fmt.Sscanf(filepath.Base(path), "%x-%x-", &id, &fingerprint); err != nil || len(id) != len(source.ObjectID) || len(fingerprint) != len(source.Fingerprint) {
+		return nil, source, fmt.Errorf("%s does not have the name of a local copy: move it away", path)
+	}
+	source.ObjectID, source.Fingerprint = ObjectID(id), sealing.Fingerprint(fingerprint)
+	saved = d.newCopy(source.Info, path)
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, source, err
+	}
+	defer file.Close()
+	_, err = saved.readSource(file, &source)
+	return saved, source, err
 }
 
 // findCopy returns nil unless a copy has the contents that info describes.
@@ -109,7 +161,13 @@ func (d *copyDirectory) saveCopy(source *Reader, isProtected bool) (*localCopy, 
 		if readErr != nil {
 			return readErr
 		}
-		_, err := file.Write(saved.evidenceCipher.Seal(nil, nil, stored.encoded, nil))
+		applied := d.client.session.GetApplied(source.ObjectID.GetGroup(d.client.groupCount))
+		var encoded bytes.Buffer
+		if err := gob.NewEncoder(&encoded).Encode(copySource{source.Info, stored.encoded, max(applied, protocol.Position(source.Version)).GetGeneration()}); err != nil {
+			return err
+		}
+		sealed := saved.trailerCipher.Seal(nil, nil, encoded.Bytes(), nil)
+		_, err := file.Write(binary.BigEndian.AppendUint32(sealed, uint32(len(sealed))))
 		return err
 	})
 	if err != nil {
@@ -118,17 +176,49 @@ func (d *copyDirectory) saveCopy(source *Reader, isProtected bool) (*localCopy, 
 	return saved, nil
 }
 
+// readSource leaves source unchanged unless the open file of the copy ends in an intact copySource.
+func (c *localCopy) readSource(file *os.File, source *copySource) (isFound bool, err error) {
+	status, err := file.Stat()
+	if err != nil || status.Size() < trailerLengthSize {
+		return false, err
+	}
+	end, length := status.Size()-trailerLengthSize, make([]byte, trailerLengthSize)
+	if _, err := file.ReadAt(length, end); err != nil {
+		return false, err
+	}
+	size := int64(binary.BigEndian.Uint32(length))
+	if size > min(end, maxCopySourceSize) {
+		return false, nil
+	}
+	encoded, isIntact, err := c.readTrailer(file, end-size, size)
+	if !isIntact {
+		return false, err
+	}
+	return true, gob.NewDecoder(bytes.NewReader(encoded)).Decode(source)
+}
+
+func (c *localCopy) readTrailer(file *os.File, offset, maxSize int64) (plaintext []byte, isIntact bool, err error) {
+	sealed, err := io.ReadAll(io.NewSectionReader(file, offset, maxSize))
+	plaintext, openErr := c.trailerCipher.Open(nil, nil, sealed, nil)
+	return plaintext, err == nil && openErr == nil, err
+}
+
 // readEvidence takes the open file of the copy, and the version that it was read from.
 func (c *localCopy) readEvidence(file *os.File, info Info) (*StoredEvidence, error) {
-	sealed, err := io.ReadAll(io.NewSectionReader(file, info.Size, 2*sealing.MaxTrailerSize))
-	if err != nil {
-		return nil, err
+	var source copySource
+	isFound, err := c.readSource(file, &source)
+	if err == nil && !isFound {
+		source.Evidence, isFound, err = c.readTrailer(file, info.Size, 2*sealing.MaxTrailerSize)
 	}
-	stored := &StoredEvidence{name: info.Name, fingerprint: info.Fingerprint}
-	if stored.encoded, err = c.evidenceCipher.Open(nil, nil, sealed, nil); err != nil {
-		return nil, c.newDamageError()
+	if err == nil && !isFound {
+		err = c.newDamageError()
 	}
-	return stored, nil
+	return &StoredEvidence{name: info.Name, fingerprint: info.Fingerprint, encoded: source.Evidence}, err
+}
+
+// newReader yields the contents from the open file of the copy.
+func (c *localCopy) newReader(file *os.File, size int64) io.Reader {
+	return cipher.StreamReader{S: c.newKeyStream(), R: io.NewSectionReader(file, 0, size)}
 }
 
 func (c *localCopy) newDamageError() error {

@@ -78,7 +78,7 @@ epoch is the time after which a document changes holder, and at least the archiv
 
 func newCollectionRotateCommand(app *application) *cobra.Command {
 	var issuerOptions issuerFlags
-	var copyDirectory string
+	var options client.ResealOptions
 	command := &cobra.Command{
 		Use:   "rotate-key NAME",
 		Short: "Store each document of a collection again under a new key",
@@ -90,25 +90,25 @@ After an interruption or a failure, repeat the command with that directory: it r
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return issuerOptions.runWithArchive(command.Context(), app, true, func(archive *admin.Admin, issuer *admin.Issuer) error {
-				return runKeyRotation(command.Context(), app, archive, issuer, arguments[0], cmp.Or(copyDirectory, filepath.Dir(issuerOptions.profilePath)))
+				options.Directory = cmp.Or(options.Directory, filepath.Dir(issuerOptions.profilePath))
+				return runKeyRotation(command.Context(), app, archive, issuer, arguments[0], options)
 			})
 		},
 	}
-	command.Flags().StringVar(&copyDirectory, "copy-directory", "", "`directory` for the encrypted copies (default: that of the profile)")
+	command.Flags().StringVar(&options.Directory, "copy-directory", "", "`directory` for the encrypted copies (default: that of the profile)")
+	command.Flags().BoolVar(&options.RestoresAbsent, "restore-absent", false, "store the copies of the documents that a rebuilt group no longer records, although a deleted one may return")
 	issuerOptions.addFlags(command)
 	return command
 }
 
-func runKeyRotation(ctx context.Context, app *application, archive *admin.Admin, issuer *admin.Issuer, name, copyDirectory string) error {
+func runKeyRotation(ctx context.Context, app *application, archive *admin.Admin, issuer *admin.Issuer, name string, options client.ResealOptions) error {
 	var storedCount atomic.Int64
 	bar := app.startProgressBar(func() progressState {
 		return progressState{label: fmt.Sprintf("%d documents stored", storedCount.Load())}
 	})
-	rotation, err := archive.RotateCollectionKey(ctx, issuer, name, client.ResealOptions{
-		Directory: copyDirectory,
-		OnStored:  func(client.Info) { storedCount.Add(1) },
-		OnFailure: func(_ string, err error) { bar.printWarning(err.Error()) },
-	})
+	options.OnStored = func(client.Info) { storedCount.Add(1) }
+	options.OnFailure = func(_ string, err error) { bar.printWarning(err.Error()) }
+	rotation, err := archive.RotateCollectionKey(ctx, issuer, name, options)
 	bar.removeBar()
 	switch {
 	case err == nil:
