@@ -75,6 +75,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Overload at many peers](overload-collapse.md)
 - [Mechanisms that overload turned against the archive](fewer-mechanisms.md)
 - [Pacing the starts of handoffs](start-pacing.md)
+- [Admitting transfers by the disk's queue](disk-admission.md)
 - [What a split costs before it heals](cheap-splits.md)
 - [The overload loop](overload-loop.md)
 - [Storms and heals on saturated processors](storm-and-heal.md)

@@ -12,6 +12,7 @@ import (
 	"custody/internal/base/fsutil"
 	"custody/internal/core/directory"
 	"custody/internal/core/holder"
+	"custody/internal/core/writemeter"
 	"custody/internal/protocol"
 	"custody/internal/storage/blobstore"
 	"custody/internal/storage/datadir"
@@ -166,6 +167,8 @@ func (p *Peer) checkDisk() error {
 type copyStore struct{ peer *Peer }
 
 func (s copyStore) GetAvailableBytes() int64 { return s.peer.getAvailableBytes() }
+
+func (s copyStore) GetWriteLoad() writemeter.Load { return s.peer.disk.store.GetWriteLoad() }
 
 func (s copyStore) Wipe(group protocol.GroupID, copies []protocol.CopyRef, done func(error)) {
 	s.peer.runInBackground(func() error { return s.peer.stopIfVanished(s.peer.disk.store.Wipe(group, copies)) }, func(err error) {

@@ -62,6 +62,7 @@ type disk struct {
 	wasRestored    bool          // It was rolled back or emptied, or its witness log was damaged, at some time.
 	writes         []*diskWrite  // In progress.
 	diskDamage
+	diskQueue
 
 	quota int64 // Zero is no limit.
 	// The peer stores a wrong parity row for each of miscomputedSlots, with a valid digest of its own.
@@ -118,7 +119,7 @@ func (d *disk) interruptWrites() {
 		}
 	}
 	d.recordStop(len(d.writes) > 0)
-	d.writes = nil
+	d.writes, d.diskQueue = nil, diskQueue{writeRate: d.writeRate}
 }
 
 // NeedsRewrite implements witness.Log.

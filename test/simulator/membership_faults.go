@@ -24,7 +24,7 @@ func (d *disk) awaitDevice(done func()) {
 			done()
 		}
 	}
-	d.host.process.Post(d.extraWriteTime+d.host.cluster.DrawDuration(d.maxWriteTime/8, d.maxWriteTime), pollDevice)
+	d.host.process.Post(d.enqueueBytes(0)+d.extraWriteTime+d.host.cluster.DrawDuration(d.maxWriteTime/8, d.maxWriteTime), pollDevice)
 }
 
 // ProbeDisk implements membership.DiskProber.

@@ -23,6 +23,8 @@ const (
 	maxLeadShare = 0.9
 	// A handoff checks its copies too, so a sweep omits those that are due within maxUncheckedDuration, the default epoch.
 	maxUncheckedDuration = 10 * time.Minute
+	// A handoff waits for a busy peer of its placement class for maxClassWait after its deadline. The rest of the grace period is for any peer.
+	maxClassWait = protocol.GracePeriod / 2
 )
 
 // batchPolicy alone decides when a batch is due, and which copies may share a handoff.
@@ -336,6 +338,9 @@ func (p *batchPolicy) planHandoff(head *batch, countLimit int) *handoff {
 		// The deadline of a first hold duration only spreads the load, so missing it does not raise the rate.
 		outgoing.deadline = max(head.hold.deadline, head.hold.acquiredAt+epoch*minHoldPercent/100)
 	}
+	outgoing.isUrgent = p.ignoresPause(head)
+	hasHoldLimit := outgoing.isUrgent || !outgoing.isParity()
+	outgoing.waitsForClass = !isEvacuating && (!hasHoldLimit || now < outgoing.deadline+maxClassWait)
 	if outgoing.class.Kind == protocol.KindParity {
 		// A late stream exceeds its pace, and makes the peer decline documents.
 		outgoing.deadline = max(outgoing.deadline, now+protocol.GracePeriod)

@@ -3,6 +3,7 @@ package holder
 import (
 	"custody/internal/core/bandwidth"
 	"custody/internal/core/membership"
+	"custody/internal/core/writemeter"
 	"custody/internal/protocol"
 )
 
@@ -16,6 +17,8 @@ type Store interface {
 	// GetAvailableBytes returns how many more object bytes fit within the quota and the file system.
 	// The whole size of a stream counts as used from the start of its ReceiveBytes.
 	GetAvailableBytes() int64
+	// GetWriteLoad returns how fast the disk makes the bytes of transfers durable, and how long they now wait for that.
+	GetWriteLoad() writemeter.Load
 	// GetRetainedBytes returns the disk space that GetAvailableBytes excludes because of RetainUnlabelledSpace.
 	GetRetainedBytes() int64
 	// Wipe durably destroys the keys of the copies and frees their bytes. It ignores absent copies.

@@ -3,6 +3,7 @@ package holder
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -36,6 +37,7 @@ type streamResults struct {
 
 	failedReceivers []failedReceiver // In the order of the failures.
 	hasLastFailed   bool
+	slowSince       map[protocol.PeerID]reactor.Instant // See recordSlowReceiver.
 
 	brokenReceivers []protocol.PeerID // Since firstBreakAt, at most minBrokenReceiverCount.
 	firstBreakAt    reactor.Instant
@@ -51,13 +53,14 @@ type failedReceiver struct {
 }
 
 func newStreamResults(r *reactor.Reactor, setFault func(protocol.RefusalReason, error)) *streamResults {
-	s := &streamResults{reactor: r, setFault: setFault}
+	s := &streamResults{reactor: r, setFault: setFault, slowSince: map[protocol.PeerID]reactor.Instant{}}
 	s.breakTimer = r.NewTimer(s.forgetBrokenStreams)
 	return s
 }
 
 func (s *streamResults) recordSuccess(receiver protocol.PeerID) {
 	s.removeReceiver(receiver)
+	delete(s.slowSince, receiver)
 	s.hasLastFailed = false
 	s.forgetBrokenStreams()
 }
@@ -92,6 +95,22 @@ func (s *streamResults) recordFailure(receiver protocol.PeerID, cause protocol.H
 	} else {
 		s.forgetBrokenStreams()
 	}
+}
+
+// recordSlowReceiver takes a stream that began at startedAt, and failed while it waited for its receiver's disk. A demotion would
+// send the shards of all placement classes to the other peers, and a receiver refuses offers by itself while it is busy.
+// It reports false if the stream began after such a failure, with no success between them, which does call for a demotion.
+func (s *streamResults) recordSlowReceiver(receiver protocol.PeerID, startedAt reactor.Instant) (isExcused bool) {
+	maps.DeleteFunc(s.slowSince, func(peer protocol.PeerID, _ reactor.Instant) bool { return !s.wasSlow(peer) })
+	if !s.wasSlow(receiver) {
+		s.slowSince[receiver] = s.reactor.GetNow()
+	}
+	return startedAt <= s.slowSince[receiver]
+}
+
+func (s *streamResults) wasSlow(peer protocol.PeerID) bool {
+	since, isListed := s.slowSince[peer]
+	return isListed && s.reactor.GetNow()-since < minDemotionPeriod
 }
 
 func (s *streamResults) recordBrokenStream(receiver protocol.PeerID) {

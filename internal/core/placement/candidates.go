@@ -16,6 +16,7 @@ type Candidate struct {
 	FailureRank      int  // Zero unless a recent stream to it has failed. A later failure has a higher rank.
 	IsOnlyHolder     bool // It holds every object of a store. An overwrite cancels a handoff, so overwrites could keep an object there.
 	IsOutsideClass   bool // The placement class of the objects prefers other peers.
+	WasSlow          bool // A recent stream to it has failed only because it was busy.
 	IsPreviousHolder bool
 	IsInSameDomain   bool // As the sender.
 	NeedsRelay       bool // An import to it would fill the uplink of its relay.
@@ -36,6 +37,7 @@ var preferences = []struct {
 	{getPenalty: func(c Candidate) int { return getPenalty(c.IsSuspect) }},
 	{getPenalty: func(c Candidate) int { return c.FailureRank }},
 	{getPenalty: func(c Candidate) int { return getPenalty(c.IsOutsideClass) }, narrowsSample: true},
+	{getPenalty: func(c Candidate) int { return getPenalty(c.WasSlow) }},
 	{getPenalty: func(c Candidate) int { return getPenalty(c.IsPreviousHolder) }},
 	{getPenalty: func(c Candidate) int { return getPenalty(c.IsInSameDomain) }},
 	{getPenalty: func(c Candidate) int { return getPenalty(c.NeedsRelay) }},

@@ -41,6 +41,9 @@ type Search struct {
 	Sample *LoadSample
 	// TimeLimit, if not zero, ends the search although offers are pending.
 	TimeLimit time.Duration
+	// WaitsForClass ends the search without a receiver if a peer of the placement class is busy, and no other of that class accepts.
+	// Otherwise the shards of all classes would go to the few peers that are not busy.
+	WaitsForClass bool
 }
 
 // Receiver is the result of a search. ID is zero if no candidate accepted.
@@ -49,6 +52,8 @@ type Receiver struct {
 	Load protocol.LoadReport
 	// LacksSpace is set if ID is zero and a candidate refused the transfer for its size, so a smaller one may be accepted.
 	LacksSpace bool
+	// IsBusy is set if ID is zero and a candidate refused the transfer only for now, so the same search may soon succeed.
+	IsBusy bool
 }
 
 // runningSearch is the state of FindReceiver. Its Candidates may still get an offer, and RankCandidates decides which does.
@@ -63,6 +68,7 @@ type runningSearch struct {
 	waitingCount  int         // Of pending, those that await a dial slot.
 	acceptedCount int
 	isSweeping    bool
+	isClassBusy   bool // WaitsForClass applies.
 	result        Receiver
 }
 
@@ -92,7 +98,7 @@ func (s *runningSearch) getProgress() Progress {
 	elapsed := s.Reactor.GetNow() - s.startedAt
 	return Progress{
 		Scale: s.Scale, OfferCount: len(s.asked), IsLongRunning: elapsed > cmp.Or(s.TimeLimit/2, limitedDuration),
-		MayExtend:   elapsed < cmp.Or(s.TimeLimit/2, 2*searchTimeout) && len(s.asked) < maxExtendedOfferCount,
+		MayExtend:   elapsed < cmp.Or(s.TimeLimit/2, 2*searchTimeout) && len(s.asked) < maxExtendedOfferCount && (!s.result.IsBusy || !s.isRotation()),
 		IsCongested: s.Reactor.IsCongested() && !s.isUrgent(),
 	}
 }
@@ -109,7 +115,9 @@ func (s *runningSearch) isAwaited(id protocol.PeerID) bool {
 // updateCandidates renews the facts of the candidates, draws more if none is good enough, and ranks them.
 // It reports whether the best one is good enough to get its offer without waiting for the pending answers.
 func (s *runningSearch) updateCandidates(progress Progress) (isGoodEnough bool) {
-	s.Candidates = slices.DeleteFunc(s.Candidates, func(c Candidate) bool { return !c.hasDeclined() && s.isAwaited(c.ID) })
+	s.Candidates = slices.DeleteFunc(s.Candidates, func(c Candidate) bool {
+		return !c.hasDeclined() && s.isAwaited(c.ID) || s.isClassBusy && c.IsOutsideClass
+	})
 	for index, old := range s.Candidates {
 		s.Candidates[index], _ = s.describePeer(old.ID)
 		s.Candidates[index].busyCount, s.Candidates[index].load = old.busyCount, old.load
@@ -135,6 +143,11 @@ func (s *runningSearch) updateCandidates(progress Progress) (isGoodEnough bool) 
 // the searches. An evacuation must pass many silent peers in a split, so it is urgent unless slow replies show an overload.
 func (s *runningSearch) isUrgent() bool {
 	return s.Offer.Purpose == protocol.PurposeStore || s.Offer.Purpose == protocol.PurposeEvacuation && !s.Reactor.IsCongested()
+}
+
+// isRotation reports whether the transfer can wait for a busy peer, so that further offers would only add to an overload.
+func (s *runningSearch) isRotation() bool {
+	return s.Offer.Purpose == protocol.PurposeRotation || s.Offer.Purpose == protocol.PurposeBacklog
 }
 
 func (s *runningSearch) getHedgeDelay() time.Duration {
@@ -209,8 +222,13 @@ func (s *runningSearch) recordAnswer(candidate Candidate, offer *protocol.Offer,
 	if err == nil && s.Sample != nil {
 		s.Sample.addReport(sampledPeer{candidate.ID, *report, offer.Group})
 	}
-	switch code := protocol.GetCode(err); {
-	case code == protocol.CodeOverloaded && offer.ShareLimit.ByteCount != 0:
+	code := protocol.GetCode(err)
+	if code == protocol.CodeOverloaded && offer.LoadLimit == 0 {
+		s.result.IsBusy = s.acceptedCount == 0
+		s.isClassBusy = s.isClassBusy || s.WaitsForClass && !candidate.IsOutsideClass
+	}
+	switch {
+	case code == protocol.CodeOverloaded && offer.ShareLimit.ByteCount != 0 && !s.isRotation():
 		// A slot is soon free again. Offers without the limit end these repetitions.
 		candidate.busyCount, candidate.load = candidate.busyCount+1, nil
 		s.Candidates = append(s.Candidates, candidate)

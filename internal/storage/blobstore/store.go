@@ -95,6 +95,7 @@ type Store struct {
 	allocator       allocator
 	checksum        labelChecksum
 	groups          groupIndex
+	writeMeter      writeMeter
 	isReadOnly      bool
 
 	// wipeMutex keeps a slot from being freed and reused between a wipe's lookup and its write.

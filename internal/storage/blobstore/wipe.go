@@ -81,6 +81,7 @@ func (s *Store) wipeCopies(handles []copyHandle) error {
 	if len(handles) == 0 {
 		return nil
 	}
+	defer s.writeMeter.beginSync(0)()
 	mark := s.labels.beginWrites()
 	s.updateCopies(handles, func(stored *storedCopy) { stored.isWiping, stored.isLocked = true, true })
 	backups, backupErr := s.eraseStaleBackups(mark)

@@ -242,6 +242,7 @@ func (w *BatchWriter) flushPages(run *runWriter) error {
 
 // syncPages makes the pages that were written since its last call durable, and reads them back.
 func (w *BatchWriter) syncPages() error {
+	defer w.store.writeMeter.beginSync(w.unsyncedBytes)()
 	w.err, w.unsyncedBytes = w.store.objects.syncWrites(w.mark), 0
 	for _, run := range w.runs {
 		if w.err == nil {
@@ -289,6 +290,7 @@ func (w *BatchWriter) WriteKeys(storedAt protocol.Timestamp) error {
 	if err := w.checkState(stateBytesDurable); err != nil {
 		return err
 	}
+	defer w.store.writeMeter.beginSync(0)()
 	err := w.writeSlots(storedAt)
 	w.batch.hasFailedWrite = err != nil // Nothing reads it before the batch has copies.
 	w.closeBatch(w.verified)
