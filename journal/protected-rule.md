@@ -10,3 +10,5 @@
 
 `weak_count` is the part that has an established stripe. Waiting does not help those at once, and tests with four holders need the difference.
 The count costs a second measurement only for a stripe whose available shards do not suffice.
+
+Counting recorded shards was wrong: it called documents protected with every row lost. [The tolerance](stripe-tolerance.md) has replaced this rule.

@@ -1,0 +1,31 @@
+# One measure of a stripe
+
+## Problem
+
+Six predicates decided whether a stripe was safe enough. Each counted other shards, and most counted slots instead of holders. Placement was only a preference, and nothing repaired a stripe that had all its slots on too few disks.
+A split, a short absence, a bulk delete, a restriping, slow disks, large files or a recovery each left protected documents on one of 12 peers. [parity.md](../docs/parity.md#tolerance) has the rules that replace them.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Whose tolerance? | The stripe's; each member's | Each member's. A stripe that is at 0 because of one full holder could otherwise lose shards until every holder is fatal, and never be "lowered". |
+| Where are entries checked? | By the leader; in `Apply` | In `Apply`. Concurrent deletes each pass a leader's check of the applied state. That changes the effect of entries, so it needs format version 2, and `format1.go` keeps the released rules for stored logs. |
+| Where are handoffs checked? | In `Apply`; by the leader | By the leader, which counts pending and unapplied handoffs. An entry that ends a shard must hold both if the pending ones commit and if they abort. |
+| How does a sender learn of a refusal? | Per-object codes of a logged prepare; a reply without an entry | A reply. The sender prepares the admitted copies again with the same receiver, and the ledger is unchanged. A sender that sets no level is not checked, which covers the release before. |
+| Which receivers does it avoid next? | The union for all refused copies; those of the first | Those of the first. In a batch of 1,000 documents the union can be every peer, although each document has a choice. |
+| When may it break the rule? | When late; when no other receiver answers | When a search finds no other receiver, and none was busy. Under overload everything is late. It then falls back to a tolerance of 1, and only then to any receiver. |
+| What moves to restore the spread? | The holder's whole batch; the named shards | The named shards. A batch can have 1,024 rows, of which one matters. |
+
+A member beside the row of its own slot counts as one spare shard for a handoff, but on both holders. Either may end at any time, and that entry then cannot lower what the handoffs have kept.
+
+## Wrong guesses
+
+- **Moving rows is enough.** Eight members on one holder cannot reach a tolerance of 2 by any placement of rows. Two simulator tests kept two stripes for good, because the successor never reached the old one's tolerance. Members now move if no row can help, also during a pause.
+- **A row off its encoder is always reachable.** In a full archive the fill used the space of documents, and its rows could go nowhere. The fill is now offered as parity first. Two searches without space make the leader log that the archive is full, and a delete then needs only T1.
+- **A successor may have rows on its encoder.** By holders that is right, but it left two spare shards where the old stripe had eight. A successor must be dispersed.
+- **The exact measure makes "established" unnecessary.** A stripe whose rows are all on an encoder other than the holder already survives any one peer, so a store could be confirmed a handoff earlier. That is left for the work on the latency of stores.
+
+## Cost
+
+A stripe admits two deletes or overwrites without a fill, where it admitted up to six. Three present holders now suffice for a new stripe, so 12 peers still confirm writes with a third of them asleep.
