@@ -1,0 +1,50 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"custody/internal/core/repairplan"
+	"custody/internal/protocol"
+)
+
+// Each of 15 holders is in five or six placement classes, so two of them could have 12 shards of a stripe.
+func TestRotationKeepsTheTargetTolerance(t *testing.T) {
+	t.Parallel()
+	runOneSeed(t, shape{Parity: true, peerCount: 20, witnessCount: 5, groupCount: 1, objectCount: 1024, clientCount: 1, epoch: 10 * time.Second}, func(c *cluster) {
+		c.loadProtectedObjects(smallObjectSize)
+		c.RunFor(2 * c.epoch)
+		start := c.GetNow()
+		for range 12 * c.epoch / time.Second {
+			c.RunFor(time.Second)
+			actual := c.getCommittedParityStatus().ToleratedLossCount
+			c.assertTrue(actual >= 2, "20 peers tolerate %d losses, expected 2", actual)
+			c.assertNoDocumentIsLate(start, (*host).isRunning)
+		}
+	})
+}
+
+func TestSurplusRowStaysUntilItsMemberIsVerified(t *testing.T) {
+	t.Parallel()
+	runScript(t, repairShape, func(c *cluster) {
+		c.freezeFullStripes()
+		id := c.objects[0]
+		holder, stripe := c.getHolder(id), c.getStripeTable().FindStripe(c.getStripeTable().ListLayouts(id)[0].ID)
+		holder.crashPeer(true)
+		for _, other := range c.listShardHolders(stripe) {
+			if absent := slices.DeleteFunc(c.listShardHolders(stripe), (*host).isRunning); len(absent) < repairplan.LazyMissingCount && other.isRunning() {
+				other.crashPeer(true)
+			}
+		}
+		hasRow := func() bool { return (stripe.Rows &^ stripe.EncoderRows).HasSlot(id.GetSlot()) }
+		c.waitForCondition(10*c.epoch, "a row fills the slot of the absent member", hasRow)
+		holder.disk.corruptCopy(c.oracle.objects[id].getCopyKey())
+		c.endFaults()
+		for c.getHolder(id).disk.checkCopy(c.oracle.objects[id].record.Label.GetRef()) != protocol.CodeOK {
+			c.assertTrue(hasRow(), "the row was removed beside the corrupt member")
+			c.assertTrue(c.GetNow() < 60*c.epoch, "the corrupt member was not rebuilt")
+			c.RunFor(10 * time.Millisecond)
+		}
+	})
+}
