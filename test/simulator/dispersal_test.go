@@ -48,3 +48,30 @@ func TestSurplusRowStaysUntilItsMemberIsVerified(t *testing.T) {
 		}
 	})
 }
+
+// The import of many groups keeps every derivation slot in use, so a search meets only busy peers and the full one.
+func TestOneFullPeerAmongBusyOnesIsNoLackOfSpace(t *testing.T) {
+	t.Parallel()
+	size := createHomeShape(0.2)
+	size.Parity, size.groupCount = true, 64
+	runOneSeed(t, size, func(c *cluster) {
+		c.setUplinks(1)
+		c.hosts[0].disk.quota = 1
+		c.importDocuments()
+		queries := make([]protocol.AwaitProtection, size.groupCount)
+		for _, id := range c.objects {
+			query := &queries[c.getGroup(id)]
+			query.Versions = append(query.Versions, protocol.CopyRef{Object: id, Version: c.oracle.objects[id].record.Label.Version})
+		}
+		for range 30 {
+			c.runOperations(len(queries), func(cl *client, index int, done func()) {
+				callGroup(cl, queries[index].Versions[0].Object, &queries[index], c.GetNow()+operationTimeout, func(reply *protocol.Protection, err error) {
+					c.assertNoError(err)
+					c.assertTrue(reply.Obstacle == protocol.ObstacleNone, "the obstacle is %d, although only one peer is full", reply.Obstacle)
+					done()
+				})
+			})
+			c.RunFor(time.Second)
+		}
+	})
+}

@@ -83,11 +83,11 @@ func (c *Cluster) WaitForFullStrength() {
 	})
 }
 
-// WaitForProtection waits until every document is in an established stripe.
+// WaitForProtection waits until every document survives any one holder.
 func (c *Cluster) WaitForProtection() {
 	c.t.Helper()
 	c.WaitForSurvey("parity protects every document", func(survey *admin.Survey) bool {
-		return survey.Status.GroupsWithoutMajority == 0 && survey.Status.ObjectCount > 0 && survey.Status.UnprotectedCount == survey.Status.WeakCount
+		return survey.Status.GroupsWithoutMajority == 0 && survey.Status.ObjectCount > 0 && survey.Status.UnprotectedCount == 0
 	})
 }
 

@@ -50,7 +50,7 @@ type Search struct {
 type Receiver struct {
 	ID   protocol.PeerID
 	Load protocol.LoadReport
-	// LacksSpace is set if ID is zero and a candidate refused the transfer for its size, so a smaller one may be accepted.
+	// LacksSpace is set if ID is zero, no candidate was busy, and one refused the transfer for its size, so a smaller one may be accepted.
 	LacksSpace bool
 	// IsBusy is set if ID is zero and a candidate refused the transfer only for now, so the same search may soon succeed.
 	IsBusy bool
@@ -269,6 +269,7 @@ func (s *runningSearch) finishSearch() {
 		s.done = nil
 		s.hedgeTimer.Stop()
 		s.limitTimer.Stop()
+		s.result.LacksSpace = s.result.LacksSpace && !s.result.IsBusy
 		done(s.result)
 	}
 }

@@ -162,7 +162,7 @@ func (s *Stripe) PlanRepair() (job Job, isNeeded bool) {
 	case spareCount < 0 || s.IsRemovable:
 		return Job{}, false
 	case s.needsFill(h):
-		job.Kind, job.IsUnbudgeted, job.IsUrgent = JobFill, h.blocked != 0, h.blocked != 0 || s.IsWeak || spareCount <= criticalSpareCount
+		job.Kind, job.IsUnbudgeted, job.IsUrgent = JobFill, h.blocked != 0 || !s.IsEstablished, h.blocked != 0 || s.IsWeak || spareCount <= criticalSpareCount
 	case h.rebuilt != 0:
 		job.Kind = JobRebuild
 	case s.IsSampled && !s.IsWrong && h.missing == 0 && h.surplus == 0:
