@@ -53,7 +53,7 @@ func TestSurplusRowStaysUntilItsMemberIsVerified(t *testing.T) {
 func TestOneFullPeerAmongBusyOnesIsNoLackOfSpace(t *testing.T) {
 	t.Parallel()
 	size := createHomeShape(0.2)
-	size.Parity, size.groupCount = true, 64
+	size.Parity, size.groupCount, size.epoch = true, 128, 10*time.Minute
 	runOneSeed(t, size, func(c *cluster) {
 		c.setUplinks(1)
 		c.hosts[0].disk.quota = 1

@@ -19,7 +19,7 @@ var repairMutations = []mutation{
 	},
 	{
 		name: "delete waits for the budget", file: "core/repairplan/stripe.go", tests: "BulkDeleteIsNotDelayed",
-		original: "JobFill, h.blocked != 0,", replacement: "JobFill, false,",
+		original: "JobFill, h.blocked != 0 || !s.IsEstablished,", replacement: "JobFill, false,",
 	},
 	{
 		name: "write guard counts shards instead of holders", file: "core/ledger/stripes/writes.go", tests: "UnnoticedLossesOfHolders",
