@@ -12,7 +12,6 @@ import (
 	"custody/internal/base/units"
 	"custody/internal/peer/allowance"
 	"custody/internal/peer/control"
-	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
 )
 
@@ -56,6 +55,11 @@ func readUsage(config Config, locked *datadir.Locked) allowance.Usage {
 		usage.AddBytes(time.Now(), int64(limit))
 		_ = locked.WriteTraffic(usage) // A file that stays unreadable has the same effect at the next start.
 	}
+	// A paused peer saves no count, and its next start must know that the clock has shown this month.
+	previous := usage
+	if usage.AddBytes(time.Now(), 0); usage.ClockMonth != previous.ClockMonth {
+		_ = locked.WriteTraffic(usage)
+	}
 	return usage
 }
 
@@ -93,7 +97,7 @@ func (m *limitMonitor) checkLimits(beginStop context.CancelFunc) {
 	var areLimitsLifted bool
 	if !p.host.Run(func() {
 		reserve, epoch = m.limits.GetReserve(p.node.Holder.GetStatus().ByteCount, p.node.Holder.GetUplink()), p.table.Orders.GetSettings().Epoch
-		areLimitsLifted = p.node.Gossip.GetSelf().State != protocol.PeerActive || p.table.Peers.IsInDanger(p.GetID()) && !p.isEmpty()
+		areLimitsLifted = p.areLimitsLifted()
 	}) {
 		return
 	}
@@ -140,11 +144,12 @@ func (m *limitMonitor) getTraffic() control.Traffic {
 // It writes in the background, because a hung disk must not stop the checks.
 func (m *limitMonitor) saveUsageAhead(usage allowance.Usage) {
 	lead := m.limits.GetSavedLead()
-	isDue := usage.Month != m.savedUsage.Month || usage.ByteCount+lead/2 > m.savedUsage.ByteCount || m.hasSaveFailed.Load()
+	isDue := usage.Month != m.savedUsage.Month || usage.ClockMonth != m.savedUsage.ClockMonth || usage.ByteCount+lead/2 > m.savedUsage.ByteCount || m.hasSaveFailed.Load()
 	if m.limits.MonthlyTraffic == 0 || !isDue || m.isSaving.Swap(true) {
 		return
 	}
-	saved := allowance.Usage{Month: usage.Month, ByteCount: usage.ByteCount + lead}
+	saved := usage
+	saved.ByteCount += lead
 	m.savedUsage = saved
 	m.peer.tasks.Go(func() {
 		defer m.isSaving.Store(false)

@@ -40,6 +40,10 @@ func awaitAllowance(ctx context.Context, config Config, pause allowance.Pause) (
 	if limits == (allowance.Limits{}) && !config.Directory.IsPauseRecorded() {
 		return nil
 	}
+	// A run ends in a pause only once it has finished what a danger demands, whereas an earlier process may have ended at any time.
+	if pause == (allowance.Pause{}) && isDangerSaved(config.Directory) {
+		return nil
+	}
 	locked, err := config.Directory.Lock()
 	if err != nil {
 		return err
@@ -67,6 +71,13 @@ func awaitAllowance(ctx context.Context, config Config, pause allowance.Pause) (
 		}
 	}
 	return nil
+}
+
+// isDangerSaved reports whether the last run knew of an alert on this peer, or had announced another state than "active".
+func isDangerSaved(directory *datadir.Directory) bool {
+	table, _ := directory.ReadTable() // The peer would start with the same entries.
+	record, _ := table.Peers.GetPeer(directory.Identity.ID)
+	return record.State != protocol.PeerActive || table.Peers.IsAlerted(directory.Identity.ID)
 }
 
 // areLimitsLifted reports whether the volunteer has reported danger or is leaving. An unreadable state counts as danger.

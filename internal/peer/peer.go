@@ -87,6 +87,7 @@ type Peer struct {
 	node                   *node.Node
 	tableSaver             *tableSaver
 	stateAnnouncer         *stateAnnouncer
+	dangerReport           dangerReport
 	failedProbes           failedProbes
 	holdDuration, overlap  protocol.Histogram
 	backgroundRequestCount int
@@ -166,10 +167,14 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 	}
 	p.shaper = transport.NewShaper()
 	p.host = eventloop.NewHost(eventloop.HostConfig{
-		Identity: p.disk.Identity, Table: p.table, Logger: p.logger, Options: transport.Options{Shaper: p.shaper, ReusePeriod: emulation.ReadSparse().GetReusePeriod()},
+		Identity: p.disk.Identity, Table: p.table, Logger: p.logger,
+		Options: transport.Options{Shaper: p.shaper, ReusePeriod: emulation.ReadSparse().GetReusePeriod(), DescriptorLimit: getDescriptorLimit()},
 	})
 	p.host.Run(func() {
 		p.tableSaver = p.startTableSaver()
+		if previous, _ := p.table.Peers.GetPeer(p.GetID()); previous.State != protocol.PeerActive {
+			p.recordReturnToService()
+		}
 		p.monitorDuplicates()
 		p.table.Observe(p.detectEarlierDeparture)
 		p.detectEarlierDeparture(directory.Change{Kind: directory.ChangePeer, Peer: p.GetID()}) // A crash may have preceded recordEarlierDeparture.

@@ -3,6 +3,7 @@
 package peer
 
 import (
+	"math"
 	"syscall"
 	"time"
 
@@ -28,4 +29,13 @@ func getProcessUsage() (counters protocol.ProcessCounters) {
 		counters.DiskWrittenByteCount = accounting.WriteBytes
 	}
 	return counters
+}
+
+// getDescriptorLimit returns the number of files and sockets that the process may have open, or 0 if that is unknown.
+func getDescriptorLimit() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return 0
+	}
+	return int(min(limit.Cur, math.MaxInt32))
 }

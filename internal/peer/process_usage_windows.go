@@ -20,3 +20,6 @@ func getProcessUsage() (counters protocol.ProcessCounters) {
 func convertFiletime(value windows.Filetime) time.Duration {
 	return time.Duration(int64(value.HighDateTime)<<32|int64(value.LowDateTime)) * 100 * time.Nanosecond
 }
+
+// getDescriptorLimit returns 0, because Windows has no such limit.
+func getDescriptorLimit() int { return 0 }

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"syscall"
 	"time"
 
 	"custody/internal/base/fsutil"
@@ -26,6 +27,9 @@ func (p *Peer) applyRecordedState() error {
 		return err
 	}
 	state, err := p.disk.ReadState()
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		return err // That says nothing about the file, and the next maintenance reads it again.
+	}
 	if err != nil {
 		state = protocol.PeerDanger
 	}
@@ -85,6 +89,9 @@ func (p *Peer) announceState(state protocol.PeerState) {
 		p.node.SetState(state)
 	}
 	p.stateAnnouncer.startAnnouncement()
+	if state == protocol.PeerActive {
+		p.recordReturnToService()
+	}
 	if state == protocol.PeerLeft {
 		p.tableSaver.runAfterReduction(func() {}) // The addresses go at once, also if no peer acknowledges the state.
 	}

@@ -18,6 +18,7 @@ func (p *Peer) handleGetPeerStatus(request reactor.Request, query *protocol.GetP
 		return
 	}
 	status := p.collectStatus(query.IncludeHistograms)
+	p.recordStatusReport(&status)
 	p.answerInBackground(request, func() (protocol.Message, error) {
 		p.addProcessCounters(&status)
 		if query.IncludeHistograms {

@@ -41,10 +41,11 @@ func (p *Peer) handOffWork(serving context.Context) {
 			isFinal = true
 		}
 		var status holder.Status
-		var isComplete, isRevoked, isGeneralShutdown bool
+		var isComplete, isRevoked, isGeneralShutdown, areLimitsLifted bool
 		p.host.Run(func() {
 			status, isComplete, isRevoked = p.node.Holder.GetStatus(), p.node.IsStopComplete(), p.node.IsRevoked()
 			replicaCount, isGeneralShutdown = p.node.Witness.GetStatus().ReplicaCount, p.node.IsGeneralShutdown()
+			areLimitsLifted = p.areLimitsLifted()
 		})
 		if work := p.streamedByteCount.Load() + status.WipedCount; work != previousWork || replicaCount != previousReplicaCount {
 			previousWork, previousReplicaCount, progressAt = work, replicaCount, time.Now()
@@ -52,7 +53,8 @@ func (p *Peer) handOffWork(serving context.Context) {
 		idleDuration := time.Since(progressAt)
 		// A search without a receiver or a majority proves nothing about the next one.
 		canProgress := status.CopyCount > len(status.Damaged) && !isGeneralShutdown && (!isRevoked || p.outgoingStreamCount.Load() > 0 || idleDuration < stopRetryPeriod)
-		isFinal = isFinal || isComplete && !canProgress || idleDuration >= stopStallTimeout
+		isPauseLifted := areLimitsLifted && serving.Err() == nil
+		isFinal = isFinal || !isPauseLifted && (isComplete && !canProgress || idleDuration >= stopStallTimeout)
 		if isFinal {
 			p.logger.Info("stopping", "remaining_copy_count", status.CopyCount, "remaining_replica_count", replicaCount)
 		}

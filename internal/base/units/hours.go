@@ -63,12 +63,12 @@ func (h DailyHours) FindPeriod(now time.Time) (start, end time.Time) {
 	ranges, _ := h.parseRanges()
 	var periods [][2]time.Time
 	for dayOffset := -1; dayOffset <= 2; dayOffset++ {
-		// Adding a duration to midnight would be wrong on the days on which summer time begins or ends.
-		getTime := func(reading time.Duration) time.Time {
-			return time.Date(now.Year(), now.Month(), now.Day()+dayOffset, 0, 0, int(reading.Seconds()), 0, now.Location())
-		}
+		midnight := time.Date(now.Year(), now.Month(), now.Day()+dayOffset, 0, 0, 0, 0, time.UTC)
 		for _, clocks := range ranges {
-			periods = append(periods, [2]time.Time{getTime(clocks.start), getTime(clocks.end)})
+			start, end := findLocalTime(midnight.Add(clocks.start), now.Location()), findLocalTime(midnight.Add(clocks.end), now.Location())
+			if end.After(start) {
+				periods = append(periods, [2]time.Time{start, end})
+			}
 		}
 	}
 	slices.SortFunc(periods, func(left, right [2]time.Time) int { return left[0].Compare(right[0]) })
@@ -81,6 +81,22 @@ func (h DailyHours) FindPeriod(now time.Time) (start, end time.Time) {
 		}
 	}
 	return start, end
+}
+
+// findLocalTime returns when the clocks of location show what UTC shows at reading. For a reading that summer time
+// skips it returns the time of that change, whereas time.Date may move it by an hour in either direction.
+func findLocalTime(reading time.Time, location *time.Location) time.Time {
+	local := time.Date(reading.Year(), reading.Month(), reading.Day(), reading.Hour(), reading.Minute(), reading.Second(), 0, location)
+	_, offsetSeconds := local.Zone()
+	zoneStart, zoneEnd := local.ZoneBounds()
+	switch actualReading := local.Unix() + int64(offsetSeconds); {
+	case actualReading < reading.Unix():
+		return zoneEnd
+	case actualReading > reading.Unix():
+		return zoneStart
+	default:
+		return local
+	}
 }
 
 // GetDayShare returns the share of a day that the hours cover, or more if ranges overlap. It is above 0, and at most 1.

@@ -49,3 +49,26 @@ func TestDailyHoursFindThePeriod(t *testing.T) {
 		}
 	}
 }
+
+func TestDailyHoursInTheSkippedHourBeginOrEndAtTheChange(t *testing.T) {
+	const layout = "01-02 15:04"
+	for _, testCase := range []struct {
+		zone            string
+		hours           DailyHours
+		now, start, end string
+	}{
+		{"America/New_York", "02:00-06:00", "03-10 01:30", "03-10 03:00", "03-10 06:00"},
+		{"America/New_York", "22:00-02:30", "03-10 01:45", "03-09 22:00", "03-10 03:00"},
+		{"America/New_York", "02:10-02:50", "03-10 01:30", "03-11 02:10", "03-11 02:50"},
+		{"Europe/Berlin", "02:30-06:00", "03-31 01:30", "03-31 03:00", "03-31 06:00"},
+	} {
+		location, err := time.LoadLocation(testCase.zone)
+		if err != nil {
+			t.Fatal(err)
+		}
+		now, _ := time.ParseInLocation("2006-"+layout, "2030-"+testCase.now, location)
+		if start, end := testCase.hours.FindPeriod(now); start.Format(layout) != testCase.start || end.Format(layout) != testCase.end {
+			t.Errorf("%q at %s has the period from %s to %s, expected %s to %s", testCase.hours, now, start, end, testCase.start, testCase.end)
+		}
+	}
+}

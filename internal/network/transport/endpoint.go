@@ -40,6 +40,8 @@ type Options struct {
 	ReusePeriod time.Duration
 	// IgnoresExpiry treats the expired certificates of others as valid. It is only for the process that renews them.
 	IgnoresExpiry bool
+	// DescriptorLimit, if not zero, is the process's limit of open files and sockets. It lowers the limits of accepted connections.
+	DescriptorLimit int
 	// Shaper, if not nil, limits the rate of everything that the Endpoint sends, as the network interface counts it.
 	Shaper *Shaper
 }
@@ -49,6 +51,14 @@ func (o Options) applyDefaults() Options {
 	o.MaxInboundCount = cmp.Or(o.MaxInboundCount, 4096)
 	o.MaxHandshakeCount = cmp.Or(o.MaxHandshakeCount, 512)
 	o.MaxPendingCount = cmp.Or(o.MaxPendingCount, 1024)
+	if o.DescriptorLimit > 0 {
+		// The reserve is for files and dials, whose failure the peer would take for a fault of its disk or network.
+		const maxReservedCount = 512
+		acceptedCount := o.DescriptorLimit - min(o.DescriptorLimit*3/8, maxReservedCount)
+		o.MaxPendingCount = min(o.MaxPendingCount, max(acceptedCount/8, acceptedCount-o.MaxInboundCount))
+		o.MaxInboundCount = min(o.MaxInboundCount, acceptedCount-o.MaxPendingCount)
+		o.MaxOutboundCount = min(o.MaxOutboundCount, o.DescriptorLimit/5)
+	}
 	o.IdleTimeout = cmp.Or(o.IdleTimeout, DefaultIdleTimeout)
 	o.MinIdlePeriod = cmp.Or(o.MinIdlePeriod, time.Second)
 	o.DialTimeout = cmp.Or(o.DialTimeout, DefaultDialTimeout)

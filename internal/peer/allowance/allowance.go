@@ -3,6 +3,7 @@
 package allowance
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -46,12 +47,20 @@ type Limits struct {
 type Usage struct {
 	Month     string // As in "2030-01".
 	ByteCount int64
+	// ClockMonth is the month that the clock last showed, if that precedes Month. Either may be the wrong one.
+	ClockMonth string `json:",omitempty"`
 }
 
-// AddBytes begins a new count in a later month. A clock that steps back therefore never frees traffic.
+// AddBytes begins a new count once the clock passes Month, or passes ClockMonth without returning to Month.
+// A clock that steps back therefore frees no traffic, and one that was years ahead does not stop the monthly reset.
 func (u *Usage) AddBytes(now time.Time, count int64) {
-	if month := now.Format("2006-01"); month > u.Month {
+	switch month := now.Format("2006-01"); {
+	case month == u.Month:
+		u.ClockMonth = ""
+	case month > cmp.Or(u.ClockMonth, u.Month):
 		*u = Usage{Month: month}
+	default:
+		u.ClockMonth = month
 	}
 	u.ByteCount += count
 }

@@ -18,16 +18,16 @@ func TestFindPause(t *testing.T) {
 		heldBytes int64
 		end       string // Empty for no pause.
 	}{
-		"no limit":                     {Limits{}, "01-10 12:00", Usage{"2030-01", 1 << 50}, 1 << 50, ""},
+		"no limit":                     {Limits{}, "01-10 12:00", Usage{Month: "2030-01", ByteCount: 1 << 50}, 1 << 50, ""},
 		"within the hours":             {nights, "01-10 06:58", Usage{}, 0, ""},
 		"outside the hours":            {nights, "01-10 12:00", Usage{}, 0, "01-10 22:00"},
 		"the last minute":              {nights, "01-10 06:59", Usage{}, 0, "01-10 22:00"},
 		"a load that needs 5 minutes":  {nights, "01-10 06:50", Usage{}, 300_000_000, "01-10 22:00"},
 		"the whole day":                {Limits{ActiveHours: "00:00-24:00"}, "01-10 23:59", Usage{}, 300_000_000, ""},
-		"traffic remains":              {capped, "01-10 12:00", Usage{"2030-01", 97 * gigabyte}, 0, ""},
-		"the load needs the remainder": {capped, "01-10 12:00", Usage{"2030-01", 97 * gigabyte}, gigabyte, "02-01 00:00"},
-		"a new month":                  {capped, "02-01 00:00", Usage{"2030-01", 100 * gigabyte}, 0, ""},
-		"a clock that stepped back":    {capped, "01-10 12:00", Usage{"2030-02", 100 * gigabyte}, 0, "02-01 00:00"},
+		"traffic remains":              {capped, "01-10 12:00", Usage{Month: "2030-01", ByteCount: 97 * gigabyte}, 0, ""},
+		"the load needs the remainder": {capped, "01-10 12:00", Usage{Month: "2030-01", ByteCount: 97 * gigabyte}, gigabyte, "02-01 00:00"},
+		"a new month":                  {capped, "02-01 00:00", Usage{Month: "2030-01", ByteCount: 100 * gigabyte}, 0, ""},
+		"a clock that stepped back":    {capped, "01-10 12:00", Usage{Month: "2030-02", ByteCount: 100 * gigabyte}, 0, "02-01 00:00"},
 	} {
 		now, _ := time.Parse("2006-"+layout, "2030-"+testCase.now)
 		pause, actualEnd := testCase.limits.FindPause(now, testCase.usage, testCase.limits.GetReserve(testCase.heldBytes, 1_000_000)), ""
@@ -67,6 +67,27 @@ func TestOnlyASmallMonthlyLimitRefusesPadding(t *testing.T) {
 	for limit, expected := range map[units.Size]bool{0: true, 10e9: false, 20e9: true} {
 		if actual := (Limits{MonthlyTraffic: limit}).AllowsPadding(protocol.MaxPaddingSize); actual != expected {
 			t.Errorf("a limit of %s allows the largest padding: %t, expected %t", limit, actual, expected)
+		}
+	}
+}
+
+func TestWrongClockNeitherFreesTrafficNorStopsTheMonthlyReset(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		months        []string // One byte is counted in each.
+		expectedCount int64
+	}{
+		"a boot without a clock":          {[]string{"2030-05", "1970-01", "2030-05"}, 3},
+		"the correction of a future date": {[]string{"2040-05", "2030-05", "2030-05"}, 3},
+		"the month after that":            {[]string{"2040-05", "2030-05", "2030-06"}, 1},
+		"two months after that":           {[]string{"2040-05", "2030-05", "2030-06", "2030-06", "2030-07"}, 1},
+	} {
+		var usage Usage
+		for _, month := range testCase.months {
+			now, _ := time.Parse("2006-01", month)
+			usage.AddBytes(now, 1)
+		}
+		if usage.ByteCount != testCase.expectedCount {
+			t.Errorf("%s: the usage is %+v, expected %d bytes", name, usage, testCase.expectedCount)
 		}
 	}
 }

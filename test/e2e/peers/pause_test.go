@@ -1,0 +1,87 @@
+package peers
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"custody/internal/operator/admin"
+	"custody/internal/storage/datadir"
+	"custody/test/e2e/harness"
+	"custody/test/testassert"
+	"custody/test/testcluster"
+)
+
+func waitForEmptyDisk(t *testing.T, cluster *testcluster.Cluster, peer *testcluster.Peer) {
+	cluster.WaitUntil("the peer has no copy", func(context.Context) error {
+		if count := len(harness.ListPeerCopies(t, peer)); count > 0 {
+			return fmt.Errorf("it has %d", count)
+		}
+		return nil
+	})
+}
+
+func TestAlertedPeerEvacuatesAfterARestartDuringItsPause(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	documents := harness.StoreGeneratedDocuments(cluster, 40)
+	peer, _ := harness.FindLargestHolder(cluster, documents)
+	// A running peer would be empty at once, so the test saves the alert on its disk as that peer would.
+	peer.Kill()
+	peersPath := harness.WriteInputFile(t, "peers", peer.ID.String())
+	cluster.RunCommand("alert", "--peers", peersPath)
+	other := cluster.GetPeers()[(peer.Index+1)%len(cluster.GetPeers())]
+	cluster.WaitUntil("another peer has saved the alert", func(context.Context) error {
+		if !harness.ReadSavedTable(t, other).Peers.IsAlerted(peer.ID) {
+			return fmt.Errorf("peer %d has not", other.Index)
+		}
+		return nil
+	})
+	directory, err := datadir.Open(peer.DataDirectory)
+	testassert.RequireNoError(t, err)
+	locked, err := directory.Lock()
+	testassert.RequireNoError(t, err)
+	testassert.RequireNoError(t, locked.SaveOrders(harness.ReadSavedTable(t, other).EncodeOrders(0)))
+	testassert.RequireNoError(t, locked.Close())
+	testassert.RequireNoError(t, directory.RecordPause(true))
+
+	cluster.StartPeer(peer)
+	cluster.RunCommand("alert", "--peers", peersPath, "--wait").ExpectExitCode(0)
+	waitForPauseState(cluster, peer, true)
+	harness.ExpectEmptyDisk(t, peer)
+	cluster.ExpectDocuments(documents)
+}
+
+func TestPausingPeerReportsItsEmptyDiskToALateAlertWait(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	documents := testcluster.GenerateDocuments("b", 40, 500_000)
+	cluster.PutDocuments(documents)
+	peer, _ := harness.FindLargestHolder(cluster, documents)
+	harness.RestartWithArguments(cluster, peer, "--max-upload", "200kbit/s")
+	harness.RunOnPeerDirectory(cluster, peer, "pause").ExpectExitCode(0)
+	peersPath := harness.WriteInputFile(t, "peers", peer.ID.String())
+	cluster.RunCommand("alert", "--peers", peersPath).ExpectExitCode(0)
+	waitForEmptyDisk(t, cluster, peer)
+	time.Sleep(6 * time.Second) // The peer would have paused by now.
+
+	cluster.RunCommand("alert", "--peers", peersPath, "--wait", "--timeout", "1m").ExpectExitCode(0)
+	waitForPauseState(cluster, peer, true)
+}
+
+func TestPausedPeerAnnouncesTheEndOfItsDanger(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	peer := cluster.GetPeers()[0]
+	harness.RunOnPeerDirectory(cluster, peer, "pause").ExpectExitCode(0)
+	waitForPauseState(cluster, peer, true)
+	harness.RunOnPeerDirectory(cluster, peer, "danger", "--wait").ExpectExitCode(0)
+	harness.WaitForListedPeer(cluster, peer, "it is in danger", func(listed admin.Peer) bool { return listed.State == admin.StateDanger })
+	cluster.StopPeer(peer)
+	harness.RunOnPeerDirectory(cluster, peer, "danger", "--clear").ExpectExitCode(0)
+
+	cluster.StartPeer(peer)
+	waitForPauseState(cluster, peer, true)
+	harness.WaitForListedPeer(cluster, peer, "it is not in danger", func(listed admin.Peer) bool { return listed.State != admin.StateDanger && !listed.HasReportedDanger })
+}
