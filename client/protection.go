@@ -56,7 +56,7 @@ func newStallError(stallTimeout time.Duration, obstacle protocol.ParityObstacle)
 	cause := "too few of the enrolled peers are present: start the absent ones, or add peers"
 	switch obstacle {
 	case protocol.ObstacleNone:
-		cause = "peers are overloaded or failing: retry later"
+		cause = "peers are absent, overloaded or failing: retry later"
 	case protocol.ObstacleFormat:
 		cause = "a witness group has not completed the upgrade: upgrade its peers"
 	}

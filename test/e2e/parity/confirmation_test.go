@@ -342,6 +342,21 @@ func TestRcloneMoveKeepsTheSourceOfAnEqualButUnprotectedDocument(t *testing.T) {
 	}
 }
 
+func TestAbsentPeersDoNotWaiveTheWait(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Parity: true, PeerCount: 12, GroupCount: 1})
+	absent, path := harness.ListNonWitnesses(cluster)[1:], harness.WriteInputFile(t, "letter", letterText)
+	for _, peer := range absent {
+		cluster.StopPeer(peer)
+	}
+	put := cluster.RunCommand("put", "bucket/put", path, "--json", "--timeout", "5s").ExpectExitCode(5)
+	harness.ExpectOutputText(t, put.Stdout, `"unprotected"`, "absent", "custody status")
+	imported := cluster.RunCommand("import", filepath.Dir(path), "bucket", "--timeout", "5s").ExpectExitCode(4)
+	harness.ExpectOutputText(t, imported.Stderr, "1 documents are stored, but unprotected", "absent", "custody status")
+	harness.StartEachPeer(cluster, absent)
+	harness.ExpectOutputText(t, harness.WaitForExitCode(t, cluster, 0, "import", filepath.Dir(path), "bucket").Stdout, "1 unchanged")
+}
+
 func TestBulkWriterFillsItsStripes(t *testing.T) {
 	t.Parallel()
 	a, documents := startConfirmationArchive(t), testcluster.GenerateDocuments("bucket", 6000, 100)
