@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"custody/internal/access/sealing"
 	"custody/internal/protocol"
 )
 
@@ -43,7 +44,7 @@ func (c *Client) checkListing(prefix string) (omitted []string, err error) {
 	}
 }
 
-// finishListing repeats checkListing, because the first answer of a group may have revealed a collection.
+// finishListing repeats checkListing, because a comparison of views may have revealed a collection meanwhile.
 func (c *Client) finishListing(prefix string) error {
 	omitted, err := c.checkListing(prefix)
 	if err == nil && len(omitted) > 0 && c.options.ReportWarning != nil {
@@ -52,12 +53,46 @@ func (c *Client) finishListing(prefix string) error {
 	return err
 }
 
-// explainAbsence replaces CodeNotFound for a name that has turned out to belong to a collection, so that the wrong keys were used.
-func (c *Client) explainAbsence(name string, err error) error {
-	if denial := c.keys.SelectByName(name).CheckAccess(); denial != nil && GetCode(err) == CodeNotFound {
-		return denial
+var errLateKeys = protocol.NewError(protocol.CodeNameReserved, "the bucket is a collection whose keys the client did not have yet: repeat the request")
+
+// explainAbsence replaces CodeNotFound by any error of checkAbsence.
+func (c *Client) explainAbsence(ctx context.Context, object target, err error) error {
+	if GetCode(err) != CodeNotFound {
+		return err
+	}
+	return cmp.Or(c.checkAbsence(ctx, object), err)
+}
+
+// checkAbsence fails if an absent object has its ID from the archive's keys, although its name belongs to a collection.
+// It asks the group only if an answer has shown a collection that the client does not know.
+func (c *Client) checkAbsence(ctx context.Context, object target) (err error) {
+	archiveKeys := c.keys.GetArchiveKeys()
+	if object.id.GetCollection() != protocol.NoCollection || archiveKeys.GetObjectID(object.name) != object.id {
+		return nil
+	}
+	if c.session.MayLackCollection() {
+		probe := protocol.NewMajorityProbe()
+		probe.Prefix = archiveKeys.SealName(sealing.GetBucket(object.name))
+		_, err = callGroup[*protocol.RecordPage](ctx, c, object.group, probe, c.options.Timeout)
+		c.fetchLateKeys(ctx, err)
+	}
+	if keys := c.keys.SelectByName(object.name); keys != archiveKeys {
+		return cmp.Or(keys.CheckAccess(), error(errLateKeys))
 	}
 	return err
+}
+
+// fetchLateKeys lets the repetition of a request succeed that has failed with err for lack of a new collection's keys.
+func (c *Client) fetchLateKeys(ctx context.Context, err error) {
+	if GetCode(err) == protocol.CodeNameReserved {
+		_ = c.refreshView(ctx) // The periodic comparison of views has the same effect.
+	}
+}
+
+func (c *Client) refreshView(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
+	defer cancel()
+	return c.session.Refresh(ctx)
 }
 
 // checkSealedName tells apart two names of a collection that have one ID. sealed is empty if it is unknown.

@@ -175,12 +175,13 @@ func (c *Client) newObjectRestorer(ctx context.Context, object *sealedObject) ve
 }
 
 // newBodyRestorer reads the caller's body again.
-func (c *Client) newBodyRestorer(ctx context.Context, options PutOptions, rewindBody func() error, sealObject objectSealer) versionRestorer {
+func (c *Client) newBodyRestorer(ctx context.Context, original *PutOptions, rewindBody func() error, sealObject objectSealer) versionRestorer {
 	return func(stranded Info) (info Info, err error) {
 		if err := rewindBody(); err != nil {
 			return Info{}, err
 		}
-		options.Precondition, options.Token = RequireVersion(stranded.Version), nil
+		options := *original
+		options.Precondition, options.Token, options.KeepsEvidence = RequireVersion(stranded.Version), nil, false
 		object, err := sealObject(&options)
 		if err != nil {
 			return Info{}, err

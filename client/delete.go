@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"custody/internal/core/operation"
@@ -40,7 +41,7 @@ func (c *Client) deleteObject(ctx context.Context, object target, options Delete
 		return err
 	}
 	defer token.releaseLock()
-	if token.deletion == nil {
+	if token.deletion == nil || token.deletion.Object != object.id { // An earlier call may have lacked the keys of a new collection.
 		token.deletion = &operation.Deletion{Object: object.id, Name: c.sealAmbiguousName(object), Key: token.deriveKey(object.id, deletionDomain)}
 	}
 	if !token.deletion.IsSent() {
@@ -50,10 +51,10 @@ func (c *Client) deleteObject(ctx context.Context, object target, options Delete
 	}
 	token.deletion.Precondition, token.deletion.IgnoresAbsence = options.Precondition.value, options.IgnoreAbsence
 	err = addContextError(ctx, c.runDeletion(ctx, token.deletion))
-	if err == nil && options.IgnoreAbsence && object.id.GetCollection() == protocol.NoCollection { // The name may have seemed absent only under the wrong keys.
-		return c.keys.SelectByName(object.name).CheckAccess()
+	if GetCode(err) != CodeNotFound && (err != nil || !options.IgnoreAbsence) {
+		return err
 	}
-	return c.explainAbsence(object.name, err)
+	return cmp.Or(c.checkAbsence(ctx, object), err)
 }
 
 func (c *Client) runDeletion(ctx context.Context, deletion *operation.Deletion) error {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -50,6 +51,42 @@ func (c *Client) signObjects(objects ...*sealedObject) {
 	}
 }
 
+// findEqualDeposit returns the evidence of the current version if it is valid for the contents of object, and otherwise nil.
+// The store of a document that cannot be read is a repair, and so a new deposit.
+func (c *Client) findEqualDeposit(ctx context.Context, object *sealedObject, fingerprint sealing.Fingerprint) (stored *StoredEvidence, err error) {
+	if c.session.GetSelf().Role == protocol.RoleDepositor { // It replaces no version.
+		return nil, nil
+	}
+	record, err := c.statTarget(ctx, object.target)
+	if err == nil && record.Fingerprint == fingerprint && record.HasEvidence && record.Damage == CodeOK {
+		options := GetOptions{Offset: MaxDocumentSize, NoWait: true}
+		if stored, err = c.readDeposit(ctx, object, options); GetCode(err) == CodeOverloaded || GetCode(err) == CodeHolderUnreachable && record.IsProtected {
+			options.NoWait = false
+			stored, err = c.readDeposit(ctx, object, options)
+		}
+	}
+	if code := GetCode(err); IsLoss(code) || slices.Contains([]Code{CodeNotFound, CodeSuperseded, CodeHolderUnreachable, CodeUnrecovered}, code) || errors.Is(err, ErrInvalidEvidence) {
+		return nil, nil
+	}
+	return stored, addContextError(ctx, err)
+}
+
+func (c *Client) readDeposit(ctx context.Context, object *sealedObject, options GetOptions) (*StoredEvidence, error) {
+	reader, err := c.openDocument(ctx, object.target, options, prefetchResult{})
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	stored, err := reader.ReadStoredEvidence()
+	if err != nil {
+		return nil, err
+	}
+	if deposit, err := reader.verifyClaim(stored); deposit == nil || deposit.SHA256 != object.contentDigest {
+		return nil, err
+	}
+	return stored, nil
+}
+
 // ReadStoredEvidence returns the evidence as it is stored. It needs no further request after the last Read, or for a small document.
 func (r *Reader) ReadStoredEvidence() (*StoredEvidence, error) {
 	stored := &StoredEvidence{name: r.Name, fingerprint: r.Fingerprint}
@@ -93,8 +130,15 @@ func (r *Reader) receiveTrailer() {
 // the contents, so SHA256 is only what the depositor has claimed. VerifyContents compares it.
 func (r *Reader) ReadClaim() (*Deposit, error) {
 	stored, err := r.ReadStoredEvidence()
-	if err != nil || !r.HasEvidence {
+	if err != nil {
 		return nil, err
+	}
+	return r.verifyClaim(stored)
+}
+
+func (r *Reader) verifyClaim(stored *StoredEvidence) (*Deposit, error) {
+	if !r.HasEvidence {
+		return nil, nil
 	}
 	archive := r.source.client.evidence
 	var depositor protocol.Caller

@@ -48,7 +48,8 @@ type Reader struct {
 	readCount int64     // The bytes that Read has returned.
 	trailer   []byte    // As much of it as has arrived.
 	source    *sealedReader
-	chunks    *chunkReader // Nil unless the document is stored in chunks. It then supplies the plaintext.
+	chunks    *chunkReader            // Nil unless the document is stored in chunks. It then supplies the plaintext.
+	entries   []sealing.ManifestEntry // Those of the manifest, if there is one.
 }
 
 // Get opens the version of a document that is current at some moment during the call.

@@ -56,7 +56,7 @@ func (c *Client) openDocument(ctx context.Context, object target, options GetOpt
 		defer c.readAdmission.releaseSlot(slot)
 	}
 	if err := source.checkModified(options.UnlessVersion); err != nil {
-		return nil, err
+		return nil, c.explainAbsence(ctx, object, err)
 	}
 	for {
 		var reader *Reader
@@ -74,7 +74,7 @@ func (c *Client) openDocument(ctx context.Context, object target, options GetOpt
 		case errors.Is(err, operation.ErrVersionReplaced):
 			source.discardVersion()
 		case !source.rejectBytes(err):
-			return nil, c.explainAbsence(object.name, err)
+			return nil, c.explainAbsence(ctx, object, err)
 		}
 	}
 }
@@ -148,6 +148,7 @@ func newReader(source *sealedReader, opened openedObject, options GetOptions) (*
 	if err != nil {
 		return nil, err
 	}
+	reader.entries = entries
 	chunks := chunkSource{client: source.client, document: source.object, version: source.version, upload: reader.Link.Upload, noWait: options.NoWait}
 	reader.Offset, reader.Length, reader.chunks = offset, length, newChunkReader(source.ctx, chunks, listSpans(entries, ByteRange{offset, length}))
 	return reader, nil

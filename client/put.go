@@ -23,6 +23,8 @@ type PutOptions struct {
 	// Evidence, if not nil, is kept instead of a new signature. It must come from a version with the same name and contents.
 	// If that had no evidence, neither has the new one.
 	Evidence *StoredEvidence
+	// KeepsEvidence takes Evidence from the current version if that has the same contents, a valid signature and a readable copy. It costs a lookup.
+	KeepsEvidence bool
 
 	// ExpectedSize is a hint, or zero. Above MaxDocumentSize it is refused at once, and above MaxUnchunkedSize it saves a temporary file.
 	ExpectedSize int64
@@ -97,7 +99,7 @@ func (c *Client) storeObject(ctx context.Context, name string, options *PutOptio
 	defer token.releaseLock()
 	var restoreVersion versionRestorer
 	if rewindBody != nil {
-		restoreVersion = c.newBodyRestorer(ctx, *options, rewindBody, sealObject)
+		restoreVersion = c.newBodyRestorer(ctx, options, rewindBody, sealObject)
 	}
 	switch _, isApplied, err := c.resolveStore(ctx, token); {
 	case err != nil:

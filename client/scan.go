@@ -131,7 +131,7 @@ func (s *scan) iterateEntries(ctx context.Context, groups []GroupID) iter.Seq2[E
 				}
 			}
 		}
-		switch {
+		switch s.client.fetchLateKeys(context.WithoutCancel(ctx), s.failure); {
 		case s.failure != nil && s.options.ContinueOnError:
 			yield(Entry{}, s.describeFailures(len(groups)))
 		case s.failure != nil:
@@ -150,6 +150,11 @@ func (s *scan) readBuckets(ctx context.Context, groups []GroupID, cancel func())
 		s.query.Scope = protocol.ArchiveScope
 		s.readGroups(ctx, groups, cancel)
 		s.query.Scope = ""
+	}
+	if s.client.session.GetSelf().Role == protocol.RoleAdministrator && s.failure == nil { // Only it gets the keys of later collections.
+		if err := s.client.refreshView(ctx); err != nil {
+			s.recordFailure(groups[0], err)
+		}
 	}
 	if entries := s.addCollections(); !s.delaysDirectories() {
 		if err := s.deliverEntries(ctx, groups[0], entries); err != nil {

@@ -63,6 +63,9 @@ func (c *Client) buildObject(ctx context.Context, name string, options *PutOptio
 	object := &sealedObject{target: c.resolveName(name), body: spool{directory: c.options.SpoolDirectory}}
 	var attributes Attributes
 	writer, err := sealBody(object, &attributes)
+	if err == nil && options.KeepsEvidence && options.Evidence == nil && options.Precondition != RequireAbsence() {
+		options.Evidence, err = c.findEqualDeposit(ctx, object, attributes.Fingerprint)
+	}
 	if err == nil {
 		err = object.sealHeader(writer, attributes, options)
 	}

@@ -74,7 +74,7 @@ func (c *Client) MatchContents(info Info, source io.Reader) (bool, error) {
 func (c *Client) fetchRecord(ctx context.Context, object target) (*protocol.Record, error) {
 	record, err := callGroup[*protocol.Record](ctx, c, object.group, &protocol.GetRecord{Object: object.id}, c.options.Timeout)
 	if err != nil {
-		return nil, c.explainAbsence(object.name, err)
+		return nil, c.explainAbsence(ctx, object, err)
 	}
 	c.session.RunEvent(func() { c.operations.SuggestHolder(object.id, record.GetHolder()) })
 	return record, c.checkSealedName(object, record.Name)

@@ -40,7 +40,7 @@ It replaces the only copy of an existing document. Empty contents, as from a fai
 	requiresParity := command.Flags().Bool("wait-protected", false, "also fail in an archive that protects no document; exit with 1 whenever the document is unprotected")
 	uploadTimeout := command.Flags().Duration("upload-timeout", 0, "remove the chunks of an interrupted upload after this `duration`, from 1s to 24h (default 24h for a file, 1h for a pipe)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		options := client.PutOptions{Precondition: getPrecondition(), ContentType: *contentType, UploadTimeout: *uploadTimeout}
+		options := client.PutOptions{Precondition: getPrecondition(), ContentType: *contentType, UploadTimeout: *uploadTimeout, KeepsEvidence: true}
 		if timeout := *uploadTimeout; command.Flags().Changed("upload-timeout") && (timeout < protocol.MinUploadTimeout || timeout > protocol.MaxUploadTimeout) {
 			return newUsageError("--upload-timeout is %s, expected 1s to 24h", timeout)
 		}

@@ -42,6 +42,8 @@ type GroupResponse struct {
 	Contacts []PeerRecord
 	// IsIsolated means that a witness which handled the request is not connected, as in View, and so may have missed a recovery or its own replacement.
 	IsIsolated bool
+	// CollectionCount is the number of names that the replica reserves. A client that knows fewer may have derived an object ID with the wrong keys.
+	CollectionCount int
 }
 
 // Locate returns an object's Location from the state of one witness, which may be stale. It never proves absence.

@@ -16,6 +16,7 @@ var uploadRegistrations = []registration{
 	register[CollectUploads](224, noRoles).since(FormatVersioned),
 	register[DiscardOrphanedChunks](225, RoleAdministrator).since(FormatVersioned),
 	register[ListChunks](226, readerRoles).since(FormatVersioned),
+	register[TrimUpload](227, RoleAdministrator).since(FormatTolerance),
 }
 
 const (
@@ -104,6 +105,14 @@ type CollectUploads struct {
 // DiscardOrphanedChunks removes the chunks that a recovery has left without an upload and without a manifest. The reply is Done.
 type DiscardOrphanedChunks struct{}
 
+// TrimUpload removes the chunks that a recovery has adopted although the manifest of their upload does not list them. The reply is Done.
+// It has no effect unless Version is the recorded one.
+type TrimUpload struct {
+	Object  ObjectID
+	Version Version
+	Chunks  []ChunkIndex // Those of the manifest, in ascending order.
+}
+
 // ListChunks returns a RecordPage with the chunks of one upload in the order of their indexes, after a ReadIndex round.
 type ListChunks struct {
 	Upload ChunkPrefix
@@ -138,3 +147,4 @@ func (*OpenUpload) markCommand()            {}
 func (*EndUpload) markCommand()             {}
 func (*CollectUploads) markCommand()        {}
 func (*DiscardOrphanedChunks) markCommand() {}
+func (*TrimUpload) markCommand()            {}

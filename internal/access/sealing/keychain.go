@@ -118,6 +118,9 @@ func (c *Collections) getIndex() collectionIndex {
 	return collectionIndex{}
 }
 
+// CountReservedNames returns the number of collections that the credential knows, with or without their keys.
+func (c *Collections) CountReservedNames() int { return len(c.getIndex().reserved) }
+
 // Update adds keyrings, each unless a later generation of its collection is known, and replaces the reserved names.
 // A reserved name is that of a collection as the archive's key seals it.
 func (c *Collections) Update(keyrings []*Keyring, reservedNames map[string]protocol.CollectionID) error {

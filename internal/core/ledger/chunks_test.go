@@ -301,6 +301,29 @@ func TestManifestWhoseChunkHasNoRecordIsIncomplete(t *testing.T) {
 	expectEqual(t, "incomplete document", f.uploads.GetStatus().Incomplete[0], manifest.Label.GetRef())
 }
 
+func TestTrimEndsOnlyTheUnlistedChunksOfTheRecordedManifest(t *testing.T) {
+	f := newUploadFixture(t)
+	upload := f.uploadChunks("video", 1, 0, 1, 2)
+	adopted := f.cloneFixture()
+	adopted.records.RemoveObject(adopted.records.FindObject(upload.GetChunkID(2)))
+	f.expectCodes(f.storeItem(newManifestItem("video", upload, 0, 2)), protocol.CodeOK)
+	manifest := f.getRecord(getObjectID("video"))
+
+	f = newUploadFixture(t)
+	f.beginGeneration()
+	f.adoptLabel(manifest.GetHolder(), manifest.Label)
+	f.adoptRecords(adopted)
+	f.restoreDetails("video", manifest)
+	f.applyCommand(writer, &protocol.FinishRecovery{})
+	command := protocol.TrimUpload{Object: manifest.Label.Object, Version: manifest.Label.Version, Chunks: []protocol.ChunkIndex{0, 2}}
+	f.applyCommand(writer, &protocol.TrimUpload{Object: command.Object, Version: command.Version + 1, Chunks: command.Chunks})
+	f.applyCommand(writer, &protocol.TrimUpload{Object: command.Object, Version: command.Version, Chunks: command.Chunks[:1]})
+	f.expectChunks(upload, 0, 1)
+	f.applyCommand(writer, &command)
+	f.expectChunks(upload, 0)
+	expectEqual(t, "incomplete count", f.uploads.GetStatus().IncompleteCount, 1)
+}
+
 func TestMergeBringsTheChunksOfAFresherSource(t *testing.T) {
 	f := newUploadFixture(t)
 	replaced := f.storeLargeDocument("video", 1, 0)

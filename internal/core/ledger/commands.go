@@ -61,6 +61,8 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 		return l.uploads.CollectUploads(command)
 	case *protocol.DiscardOrphanedChunks:
 		return l.uploads.DiscardOrphanedChunks()
+	case *protocol.TrimUpload:
+		return l.uploads.TrimUpload(command)
 	case *protocol.ReportDamage:
 		return l.recordDamage(entry.Caller.ID, command)
 	case *protocol.ConfirmWipes:
@@ -107,7 +109,7 @@ func (l *Ledger) findConflictTest(command protocol.Message) statemachine.Conflic
 		return nil
 	case *protocol.SetCollections, *protocol.ChangeCollection, *protocol.SetParityPolicy:
 		return nil
-	case *protocol.EndUpload, *protocol.CollectUploads, *protocol.DiscardOrphanedChunks:
+	case *protocol.EndUpload, *protocol.CollectUploads, *protocol.DiscardOrphanedChunks, *protocol.TrimUpload:
 		return protocol.ObjectID.IsChunk
 	case *protocol.DeclareFork:
 		if !command.AssumesFork {

@@ -32,6 +32,8 @@ func Validate(caller protocol.Caller, command protocol.Command, isLocal func(pro
 		return cmp.Or(checkGroup(command.Object, isLocal), CheckDocumentID(command.Object))
 	case *protocol.OpenUpload:
 		return cmp.Or(uploads.ValidateUpload(command), checkGroup(command.Object, isLocal), checkGroup(command.Upload.GetChunkID(0), isLocal))
+	case *protocol.TrimUpload:
+		return cmp.Or(checkCount(len(command.Chunks), protocol.MaxChunkCount), uploads.ValidateChunkOrder(command.Chunks))
 	case *protocol.ReleaseParity:
 		return checkCount(len(command.Copies), protocol.MaxCopyRefCount)
 	case *protocol.PrepareDerivation:

@@ -59,6 +59,7 @@ var (
 	}}
 	parityFixture         = fixture{"testdata/v1/parity_record", "testdata/v1/parity_ledger", listParityCommands()}
 	uploadFixture         = fixture{"testdata/v1/upload_record", "testdata/v1/upload_ledger", listUploadCommands()}
+	trimFixture           = fixture{"testdata/v1/trim_record", "testdata/v1/trim_ledger", listTrimCommands()}
 	fixtureCollectionName = protocol.SealedName{}.AppendSegment([]byte("name"))
 	collectionFixture     = fixture{"testdata/v1/collection_record", "testdata/v1/collection_ledger", []protocol.Command{
 		&protocol.RaiseFormat{Version: protocol.FormatVersioned},
@@ -147,6 +148,17 @@ func listUploadCommands() []protocol.Command {
 		&protocol.Commit{Transfer: getFixtureTransfer(7), IsVerified: true},
 		&protocol.EndUpload{Upload: newOpen(2).Upload}, &protocol.CollectUploads{Elapsed: 5}, &protocol.CollectUploads{Elapsed: 9}, &protocol.DiscardOrphanedChunks{},
 	}
+}
+
+// listTrimCommands continues listUploadCommands. It adopts a surplus chunk of upload 1 and an orphan after the recovery, and trims the former.
+func listTrimCommands() []protocol.Command {
+	document := protocol.ObjectID{1}
+	newLabel := func(id protocol.UploadID) protocol.Label {
+		return protocol.Label{Object: protocol.NewChunkID(document, 1, id, 2), Transfer: 7, Version: 6}
+	}
+	return append(listUploadCommands(),
+		&protocol.RaiseFormat{Version: protocol.FormatTolerance}, &protocol.Adopt{Holder: 1, Labels: []protocol.Label{newLabel(1), newLabel(4)}},
+		&protocol.TrimUpload{Object: document, Version: protocol.Version(getFixtureTransfer(7)), Chunks: []protocol.ChunkIndex{1}})
 }
 
 func createFixtureRecord(t *testing.T, commands []protocol.Command) []byte {
@@ -254,6 +266,12 @@ func TestRecordOfUploadsReplaysToItsSnapshot(t *testing.T) {
 	replayed := uploadFixture.replayRecord(t)
 	if count, open := replayed.GetRecords().GetChunkCount(), replayed.GetUploads().ListUploads(); count != 1 || len(open) != 1 || open[0].IdleDuration != 9 {
 		t.Errorf("the snapshot has %d chunks and the uploads %+v, expected 1 chunk and 1 upload that has been idle for 9 ns", count, open)
+	}
+}
+
+func TestRecordOfTrimReplaysToItsSnapshot(t *testing.T) {
+	if count := trimFixture.replayRecord(t).GetRecords().GetChunkCount(); count != 2 {
+		t.Errorf("the ledger has %d chunks, expected the listed one and the orphan", count)
 	}
 }
 

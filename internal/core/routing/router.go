@@ -30,6 +30,7 @@ type Router struct {
 	proxies []protocol.PeerID
 
 	suspectDialledAt reactor.Instant // Zero once such a dial has succeeded.
+	collectionCount  int             // The highest of any response.
 
 	readQueues     map[protocol.GroupID]*quorumReadQueue
 	delays         map[protocol.PeerID]*witnessDelay
@@ -67,6 +68,9 @@ func (r *Router) SetProxies(proxies []protocol.PeerID) { r.proxies = proxies }
 // GetApplied returns the highest position that a reply from the group has reported.
 // It is updated before the callback of Call runs.
 func (r *Router) GetApplied(group protocol.GroupID) protocol.Position { return r.groups[group].applied }
+
+// GetCollectionCount returns the highest CollectionCount of any response. It is updated before the callback of Call runs.
+func (r *Router) GetCollectionCount() int { return r.collectionCount }
 
 // IsIsolated reports whether the last response of a group was marked as isolated. It is updated before the callback of Call runs.
 func (r *Router) IsIsolated(group protocol.GroupID) bool { return r.groups[group].isIsolated }
@@ -178,6 +182,7 @@ func (r *Router) listTargets(group protocol.GroupID) (targets []protocol.Member)
 func (r *Router) recordResponse(request *protocol.GroupRequest, response *protocol.GroupResponse) error {
 	group := request.Group
 	r.MergeContacts(response.Contacts)
+	r.collectionCount = max(r.collectionCount, response.CollectionCount)
 	if response.Route.Group == group {
 		r.table.Routes.MergeGroupConfig(response.Route)
 	}

@@ -33,10 +33,13 @@ func (u *collectionUpdater) updateCollections() {
 // listScope restricts a listing to the caller's scope. It refuses a prefix under the archive's key that a collection has, because that would seem empty.
 func (r *reader) listScope(caller protocol.Caller, query protocol.ListRecords, reply replyFunc) {
 	scope := caller.GetScope()
-	if scope == protocol.ArchiveScope && r.leader.GetLedger().GetCollections().GetStates().ReservesName(query.Prefix) {
+	switch isReserved := r.leader.GetLedger().GetCollections().GetStates().ReservesName(query.Prefix); {
+	case isReserved && scope == protocol.ArchiveScope:
 		reply(protocol.NewError(protocol.CodeDenied, "the bucket is a collection, and credential %s has no access to it", caller.ID))
-		return
+	case isReserved && scope == "" && query.Scope != protocol.ArchiveScope: // The creation of a collection asks for that scope.
+		reply(protocol.NewError(protocol.CodeNameReserved, "the bucket is a collection whose keys the client did not have yet: repeat the request, or else 'custody collection create'"))
+	default:
+		query.Scope = cmp.Or(scope, query.Scope)
+		r.answerQuery(caller, &query, reply)
 	}
-	query.Scope = cmp.Or(scope, query.Scope)
-	r.answerQuery(caller, &query, reply)
 }

@@ -23,6 +23,7 @@ func (s *Service) handleGroupRequest(request reactor.Request, message *protocol.
 		response := &protocol.GroupResponse{Route: s.table.Routes.GetGroupConfig(message.Group), Body: protocol.Operation{Message: body}}
 		if replica != nil {
 			response.Leader, response.Applied = replica.GetLeaderPeer(), getLedger(replica).GetApplied()
+			response.CollectionCount = getLedger(replica).GetCollections().GetReservedCount()
 		}
 		request.Reply(response)
 	}

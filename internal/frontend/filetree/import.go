@@ -307,6 +307,7 @@ func (j *importer) queueStore(ctx context.Context, item importItem, record *clie
 	if file, isFile := source.(*fsutil.SnapshotReader); isFile {
 		options.ExpectedSize, options.ResumeKey = file.Size(), file.DescribeSource()
 	}
+	options.KeepsEvidence = record != nil && record.Damage == client.CodeOK && record.Size == options.ExpectedSize
 	options.Finalize = func(attributes *client.Attributes) error {
 		isRepair := false
 		if record != nil {

@@ -95,7 +95,7 @@ func (b *backend) commitObject(ctx context.Context, options client.PutOptions, p
 	if options.Precondition, err = b.resolveConditions(ctx, name, options.Metadata); err != nil {
 		return client.Info{}, err
 	}
-	options.Token = current.getToken()
+	options.Token, options.KeepsEvidence = current.getToken(), true
 	info, err = putObject(options)
 	current.mayBeApplied = err == nil || errors.Is(err, client.ErrOutcomeUnknown)
 	if err == nil {

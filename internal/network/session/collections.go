@@ -11,6 +11,12 @@ import (
 // GetCollections returns the keys of the credential's collections, which follow the grants that the session receives.
 func (s *Session) GetCollections() *sealing.Collections { return &s.collections }
 
+// MayLackCollection reports whether a witness has reserved more names than the keys of the credential know.
+func (s *Session) MayLackCollection() (mayLack bool) {
+	s.RunEvent(func() { mayLack = s.router.GetCollectionCount() > s.collections.CountReservedNames() })
+	return mayLack
+}
+
 // grantRefreshTimeout bounds one comparison of views for which a read or a store waits.
 const grantRefreshTimeout = 10 * time.Second
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"custody/client"
 	"custody/internal/base/health"
 	"custody/internal/protocol"
 )
@@ -21,6 +22,15 @@ func (a *Admin) DiscardOrphanedChunks(ctx context.Context, group protocol.GroupI
 	}
 	_, err = callGroup[*protocol.Done](ctx, a, group, &protocol.DiscardOrphanedChunks{})
 	return status.Chunks.OrphanedCount, err
+}
+
+// trimUploads follows a finished recovery, which adopts every chunk that it finds.
+func (a *Admin) trimUploads(ctx context.Context, reader *client.Client, group protocol.GroupID) error {
+	_, status, err := a.GetGroupStatus(ctx, group, protocol.GetGroupStatus{})
+	if err != nil || status.Chunks.Count == 0 || status.Format < protocol.FormatTolerance {
+		return err
+	}
+	return reader.TrimUploads(ctx, group)
 }
 
 // addChunks takes the chunks of a group out of the counts of documents. Only its leader can tell which belong together.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"custody/client"
+	"custody/internal/base/concurrency"
 	"custody/internal/core/recovery"
 	"custody/internal/protocol"
 )
@@ -42,7 +43,12 @@ func (a *Admin) RecoverGroups(ctx context.Context, groups []protocol.GroupID, op
 		}
 		results = append(results, run.ListResults()...)
 	}
-	return results, nil
+	return results, concurrency.VisitItems(ctx, results, groupConcurrency, func(ctx context.Context, index int, result recovery.Result) error {
+		if result.Err == nil && result.IsFinished && result.Generation > 0 && !result.IsDryRun {
+			results[index].Err = a.trimUploads(ctx, reader, result.Group)
+		}
+		return nil
+	})
 }
 
 // runRecoverySteps starts no further step once ctx has ended.

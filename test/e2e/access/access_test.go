@@ -118,6 +118,7 @@ var accessRules = map[string]accessRule{
 	"EndUpload":             {roles: storeRoles, path: groupPath},
 	"ListChunks":            {roles: readerRoles, path: groupPath},
 	"DiscardOrphanedChunks": {roles: administratorRole, path: groupPath},
+	"TrimUpload":            {roles: administratorRole, path: groupPath},
 	"OpenedUpload":          {}, "CollectUploads": {},
 
 	"PrepareStore": {roles: storeRoles, path: groupPath},

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"custody/client"
@@ -64,4 +66,24 @@ func TestSaveOfAKeptChunkWritesTheWholeDocument(t *testing.T) {
 
 	cluster.RunCommand("rm", "films/video").ExpectExitCode(0)
 	harness.ExpectOutputText(t, cluster.RunCommand("recover-group", "0", "--save", kept[0].ID, "--output", path).ExpectExitCode(4).Stderr, "one chunk")
+}
+
+func TestRecoveryRemovesAChunkThatItsUploadHadDiscarded(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 10, GroupCount: 1, PausesRotation: true, Epoch: testcluster.Timeout})
+	upload := testassert.RequireValue(cluster.Client.BeginUpload(t.Context(), "films/video"))
+	testassert.RequireValue(upload.PutPart(t.Context(), strings.NewReader("discarded")))
+	discarded := harness.WaitForChunkCount(cluster, 1)[0]
+	holder := cluster.GetPeer(discarded.GetHolder())
+	holder.Kill() // It misses the wipe.
+	part := testassert.RequireValue(upload.PutPart(t.Context(), strings.NewReader("frames")))
+	testassert.RequireNoError(t, upload.AppendParts(t.Context(), []client.Part{part}, io.Discard, func() {}))
+	testassert.RequireValue(upload.Complete(t.Context(), client.PutOptions{}))
+	harness.DestroyPeers(cluster, cluster.GetWitnesses(0)...)
+	cluster.StartPeer(holder)
+	harness.WaitForExitCode(t, cluster, 0, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
+	if chunks := harness.ListChunkRecords(cluster); len(chunks) != 1 || chunks[0].Label.Object == discarded.Label.Object {
+		t.Errorf("the chunks are %+v, expected only the listed one", chunks)
+	}
+	cluster.ExpectDocuments(testcluster.Documents{"films/video": []byte("frames")})
 }

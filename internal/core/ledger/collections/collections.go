@@ -13,6 +13,8 @@ import (
 type Table struct {
 	records *records.Table
 	states  protocol.CollectionSet
+	// reservedCount follows from states.
+	reservedCount int
 }
 
 // NewTable returns a table without collections.
@@ -21,10 +23,14 @@ func NewTable(stored *records.Table) *Table { return &Table{records: stored} }
 // GetStates returns the states that the group enforces.
 func (t *Table) GetStates() protocol.CollectionSet { return t.states }
 
+// GetReservedCount returns the number of collections that are not withdrawn.
+func (t *Table) GetReservedCount() int { return t.reservedCount }
+
 // SetCollections applies protocol.SetCollections. Outside a command, it is only for a snapshot, or a ledger from which a generation will start.
 func (t *Table) SetCollections(states ...protocol.Collection) *protocol.CollectionStates {
 	t.states.MergeStates(states...)
 	t.records.SetCollections(t.states)
+	t.reservedCount = len(slices.DeleteFunc(slices.Clone(t.states), func(state protocol.Collection) bool { return state.IsWithdrawn }))
 	reply := &protocol.CollectionStates{}
 	for _, state := range states {
 		reply.States = append(reply.States, t.states.FindConflictingState(state))

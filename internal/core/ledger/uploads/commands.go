@@ -137,6 +137,20 @@ func (t *Table) UpdateUpload(item *protocol.StoreItem) {
 
 // ReleaseChunks precedes the delete or overwrite of a document.
 func (t *Table) ReleaseChunks(document *records.Object) {
+	t.releaseUnlistedChunks(document, nil)
+}
+
+// TrimUpload applies command. Only the count of a manifest's chunks is recorded, so a surplus one would hide the loss of another.
+func (t *Table) TrimUpload(command *protocol.TrimUpload) protocol.Message {
+	document := t.ledger.Records.FindObject(command.Object)
+	if document != nil && document.Label.Version == command.Version && t.ledger.Records.GetManifestLink(document).ChunkCount == len(command.Chunks) {
+		t.releaseUnlistedChunks(document, command.Chunks)
+	}
+	return &protocol.Done{}
+}
+
+// releaseUnlistedChunks releases each chunk of a document whose index is not in the sorted listed.
+func (t *Table) releaseUnlistedChunks(document *records.Object, listed []protocol.ChunkIndex) {
 	link := t.ledger.Records.GetManifestLink(document)
 	if !link.IsManifest() || t.ledger.GetFormat() < protocol.FormatVersioned || t.findUpload(link.Upload) != nil {
 		return
@@ -144,7 +158,7 @@ func (t *Table) ReleaseChunks(document *records.Object) {
 	// A recovery takes the link from the object's header, in which the client may have named the chunks of another document.
 	isInherited := protocol.Position(document.Label.Version).GetGeneration() < t.ledger.GetApplied().GetGeneration()
 	if !isInherited || !t.collectPublishedUploads(document.Label.Object)[link.Upload] {
-		t.releaseUpload(link.Upload, nil)
+		t.releaseUpload(link.Upload, listed)
 	}
 }
 

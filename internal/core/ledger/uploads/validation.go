@@ -20,9 +20,14 @@ func ValidateChunkList(item *protocol.StoreItem) *protocol.Error {
 	if len(item.Chunks) != link.ChunkCount || link.IsManifest() && item.Object.IsChunk() {
 		return protocol.NewError(protocol.CodeInvalid, "%s %s lists %d chunks, and its attributes state %d", item.Object.GetKind(), item.Object, len(item.Chunks), link.ChunkCount)
 	}
-	for position := 1; position < len(item.Chunks); position++ {
-		if item.Chunks[position] <= item.Chunks[position-1] {
-			return protocol.NewError(protocol.CodeInvalid, "chunk %d follows chunk %d, expected ascending order", item.Chunks[position], item.Chunks[position-1])
+	return ValidateChunkOrder(item.Chunks)
+}
+
+// ValidateChunkOrder requires distinct indexes in ascending order.
+func ValidateChunkOrder(chunks []protocol.ChunkIndex) *protocol.Error {
+	for position := 1; position < len(chunks); position++ {
+		if chunks[position] <= chunks[position-1] {
+			return protocol.NewError(protocol.CodeInvalid, "chunk %d follows chunk %d, expected ascending order", chunks[position], chunks[position-1])
 		}
 	}
 	return nil
