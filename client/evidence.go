@@ -181,13 +181,14 @@ func (r *Reader) copyAllChunks(destination io.Writer) (int64, error) {
 	if r.chunks == nil || r.plaintext == nil {
 		return r.WriteTo(destination)
 	}
-	source, spans := r.chunks.chunkSource, slices.Clone(r.chunks.spans)
 	size, err := r.WriteTo(destination)
 	if _, isRangeError := errors.AsType[*RangeError](err); !isRangeError {
 		return size, err
 	}
 	_ = r.chunks.Close()
-	checker := newChunkReader(r.source.ctx, source, spans[len(spans)-len(r.chunks.spans):]) // A damaged chunk counts whole.
+	source, spans := r.chunks.chunkSource, slices.Clone(r.chunks.spans)
+	spans[0].ByteRange = ByteRange{spans[0].chunkStart, spans[0].Size} // A damaged chunk counts whole.
+	checker := newChunkReader(r.source.ctx, source, spans)
 	defer checker.Close()
 	if err := checker.verifySpans(); err != nil {
 		return size, wrapError("get", r.Name, err)

@@ -101,7 +101,11 @@ func (r *Reader) Verify() error {
 // readPlaintext requests bytes that fail their authentication again, for as long as other peers may have them.
 func (r *Reader) readPlaintext(buffer []byte) (int, error) {
 	if r.chunks != nil {
-		return r.chunks.Read(buffer)
+		for {
+			if count, err := r.chunks.Read(buffer); GetCode(err) != CodeSuperseded || !r.followEqualVersion() {
+				return count, err
+			}
+		}
 	}
 	r.source.startsNewCall = true
 	for {
@@ -120,6 +124,23 @@ func (r *Reader) readPlaintext(buffer []byte) (int, error) {
 			return count, nil
 		}
 	}
+}
+
+// followEqualVersion reads the remaining chunks from the current version if that has the same contents, as after a key rotation.
+func (r *Reader) followEqualVersion() bool {
+	offset := r.chunks.spans[0].Offset
+	options := GetOptions{Offset: offset, Length: r.Offset + r.Length - offset, NoWait: r.chunks.noWait}
+	successor, err := r.source.client.openDocument(r.source.ctx, r.source.object, options, prefetchResult{})
+	if err != nil {
+		return false
+	}
+	defer successor.Close()
+	if successor.Version == r.chunks.version || successor.Fingerprint != r.Fingerprint || successor.Size != r.Size || successor.chunks == nil {
+		return false
+	}
+	r.source.hasDecoded = r.HasDecoded()
+	r.chunks, successor.chunks = successor.chunks, r.chunks
+	return true
 }
 
 // HasDecoded reports whether the Reader has so far had to decode any bytes from parity, instead of getting them from the holder.

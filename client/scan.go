@@ -382,11 +382,17 @@ func (s *scan) openPage(page *protocol.RecordPage, reportUnreadable func(ObjectI
 
 // openListedRecord omits a record with the name of another object. No read or delete of that name reaches it, so it is no document.
 func (s *scan) openListedRecord(sealed *protocol.Record) (record Record, isListed bool, err error) {
-	name, err := s.client.keys.SelectByID(sealed.Label.Object).OpenName(sealed.Name)
+	id := sealed.Label.Object
+	name, err := s.client.keys.SelectByID(id).OpenName(sealed.Name)
+	// A read of a collection compares the sealed name, so none reaches this record. In a bucket the profile may have the wrong key instead.
+	if GetCode(err) == CodeCorrupt && id.GetCollection() != protocol.NoCollection {
+		s.client.reportWarning("object %s has a malformed name, and is no document: 'custody rm --object-id %[1]s' deletes it", id)
+		return Record{}, false, nil
+	}
 	if err != nil || !s.isSelected(name) {
 		return Record{}, false, err
 	}
-	if id := sealed.Label.Object; s.client.GetObjectID(name) != id {
+	if s.client.GetObjectID(name) != id {
 		if report := s.client.options.ReportWarning; report != nil {
 			report(fmt.Sprintf("object %s falsely claims the name %q: 'custody rm --object-id %s' deletes it", id, name, id))
 		}

@@ -36,9 +36,12 @@ func (s *scan) addDirectories(directories []protocol.SealedName, getDocumentCoun
 		if directory == nil {
 			directory = &listedDirectory{}
 			set.bySealed[string(sealed)] = directory
-			if name, err := keys.OpenName(sealed); err != nil {
+			switch name, err := keys.OpenName(sealed); {
+			case err != nil && len(s.query.Prefix) > 0: // The match of its parent proves the key, so no document is below it.
+				s.client.reportWarning("a directory has a malformed name, and 'custody ls' names its objects")
+			case err != nil:
 				reportUnreadable(ObjectID{}, classifyError(CodeCorrupt, err, "a directory cannot be listed, and 'custody ls' names its objects"))
-			} else if strings.HasPrefix(name, s.options.Prefix) {
+			case strings.HasPrefix(name, s.options.Prefix):
 				directory.name = name + sealing.Separator
 				added = append(added, directory.getEntry())
 			}

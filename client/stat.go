@@ -45,7 +45,7 @@ func (c *Client) HasRecord(ctx context.Context, name string) (bool, error) {
 	return err == nil, wrapError("stat", name, err)
 }
 
-// History returns the latest custody epochs of a document, oldest first.
+// History returns the latest custody epochs of a document, oldest first. It omits those from before a recovery of its group, whose numbers are lost.
 func (c *Client) History(ctx context.Context, name string) ([]Tenure, error) {
 	if err := c.checkAccess(name); err != nil {
 		return nil, wrapError("history", name, err)
@@ -54,13 +54,16 @@ func (c *Client) History(ctx context.Context, name string) ([]Tenure, error) {
 	if err != nil {
 		return nil, wrapError("history", name, err)
 	}
-	var tenures []Tenure
-	for age := len(record.History) - 1; age >= 0; age-- {
+	return listTenures(record), nil
+}
+
+func listTenures(record *protocol.Record) (tenures []Tenure) {
+	for age := min(len(record.History), int(record.Epoch%protocol.EpochsPerGeneration)) - 1; age >= 0; age-- {
 		if tenure := record.History[age]; tenure.Holder != 0 {
 			tenures = append(tenures, Tenure{record.Epoch - uint64(age), tenure.Holder, tenure.CommittedAt.GetTime()})
 		}
 	}
-	return tenures, nil
+	return tenures
 }
 
 // MatchContents reports whether source has exactly the contents that info describes, without network access.

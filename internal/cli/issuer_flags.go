@@ -88,7 +88,7 @@ func (f *issuerFlags) runWithArchive(ctx context.Context, app *application, isRe
 		issuer.ConfirmKeys()
 	}
 	issuer.Contacts, issuer.CurrentEpoch = archive.ChooseContacts(), archive.GetSettings().Epoch
-	issuer.ListUnnamedPeers, issuer.HasCurrentContacts = archive.ListUnnamedPeers, true
+	issuer.ListUnnamedPeers, issuer.IsRevoked, issuer.HasCurrentContacts = archive.ListUnnamedPeers, archive.IsCredentialRevoked, true
 	runErr := run(archive, issuer) // An incomplete command has issued credentials too.
 	publishContext, cancel := app.applyTimeout(ctx, admin.DefaultReplyTimeout)
 	defer cancel()

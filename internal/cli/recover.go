@@ -70,7 +70,7 @@ type seizedGroup struct {
 	DocumentCount int64            `json:"document_count"`
 	KeptCopyCount int              `json:"kept_copy_count"`
 	Reason        string           `json:"reason,omitempty"`
-	// HasNoLedger means that this run has found no replica of the group, so its records of the seized peers' documents are gone.
+	// HasNoLedger means that no replica of the group has survived, so its records of the seized peers' documents are gone.
 	HasNoLedger bool `json:"has_no_ledger"`
 }
 
@@ -102,6 +102,15 @@ func recoverFromSeizure(ctx context.Context, app *application, archive *admin.Ad
 	if report.Losses, err = archive.ListLosses(ctx, revoked, incompleteGroups); err != nil {
 		return nil, fmt.Errorf("the recovery has run, but listing the losses failed, so repeat the command: %w", err)
 	}
+	for index := range report.Groups {
+		group := &report.Groups[index]
+		if group.HasNoLedger { // A planned recovery has no ledger that could say so.
+			report.GroupsWithoutLedger = append(report.GroupsWithoutLedger, group.Group)
+		}
+		group.HasNoLedger = slices.Contains(report.GroupsWithoutLedger, group.Group)
+	}
+	slices.Sort(report.GroupsWithoutLedger)
+	report.GroupsWithoutLedger = slices.Compact(report.GroupsWithoutLedger)
 	return report, nil
 }
 
@@ -149,9 +158,6 @@ func (a *application) printSeizureReport(report *seizureReport) (err error) {
 	printLine("Revoked peers: %d. Unreachable peers, which may return: %d.", len(report.RevokedPeers), len(report.UnreachablePeers))
 	for _, group := range report.Groups {
 		printLine("Group %d is %s%s.", group.Group, group.State, strings.TrimSuffix(": "+group.Reason, ": "))
-		if group.HasNoLedger {
-			printLine("  No witness has survived, so no list names its lost documents. Find them with 'custody verify PREFIX --against DIRECTORY'.")
-		}
 		if group.KeptCopyCount > 0 {
 			printLine("  It keeps %d copies that it does not serve. 'custody recover-group %d' lists them.", group.KeptCopyCount, group.Group)
 		}
@@ -175,6 +181,11 @@ func (a *application) printSeizureReport(report *seizureReport) (err error) {
 		}
 	}
 	printDocuments("Documents that wait for an unreachable peer", report.Waiting)
-	printDocuments("Lost documents", report.Lost)
+	if len(report.GroupsWithoutLedger) == 0 {
+		printDocuments("Lost documents", report.Lost)
+		return err
+	}
+	printDocuments("Lost documents that have a record", report.Lost)
+	printLine("No witness has survived in the groups %v, so no list names their lost documents. Find them with 'custody verify PREFIX --against DIRECTORY'.", report.GroupsWithoutLedger)
 	return err
 }

@@ -71,9 +71,12 @@ func runRenew(ctx context.Context, app *application, issuer *admin.Issuer, paths
 	}
 	var pathErr error
 	for _, path := range paths {
-		if err := issuer.RenewPath(path); err != nil {
+		switch err := issuer.RenewPath(path); {
+		case renewsPeers && errors.Is(err, admin.ErrRevoked): // The caller has not named it.
+			app.printNotice("warning: %v", err)
+		case err != nil:
 			pathErr = errors.Join(pathErr, err)
-		} else {
+		default:
 			report.RenewedPaths = append(report.RenewedPaths, path)
 		}
 	}

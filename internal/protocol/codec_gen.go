@@ -8166,8 +8166,8 @@ func (z *GroupStates) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendInt64(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
 	o = msgp.AppendUint64(o, z.HandoffCount)
@@ -8218,6 +8218,7 @@ func (z *GroupStatus) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Chunks")
 		return
 	}
+	o = msgp.AppendBool(o, z.LacksSourceReplica)
 	return
 }
 
@@ -8478,6 +8479,14 @@ func (z *GroupStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LacksSourceReplica, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksSourceReplica")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8500,7 +8509,7 @@ func (z *GroupStatus) Msgsize() (s int) {
 	for za0002 := range z.Transfers {
 		s += z.Transfers[za0002].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.KeptHolders) * (msgp.Uint64Size)) + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.DisputeHolders) * (msgp.Uint64Size)) + z.Parity.Msgsize() + z.Chunks.Msgsize()
+	s += msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.KeptHolders) * (msgp.Uint64Size)) + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.DisputeHolders) * (msgp.Uint64Size)) + z.Parity.Msgsize() + z.Chunks.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -9138,8 +9147,8 @@ func (z *HolderCounters) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HolderLoad) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
 	o = msgp.AppendInt64(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
@@ -9153,6 +9162,7 @@ func (z *HolderLoad) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.RebuiltCount)
 	o = msgp.AppendInt64(o, z.DecodableDamagedCount)
 	o = msgp.AppendInt64(o, z.RestingByteCount)
+	o = msgp.AppendUint64(o, uint64(z.LastRebuild))
 	return
 }
 
@@ -9273,6 +9283,18 @@ func (z *HolderLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastRebuild")
+				return
+			}
+			z.LastRebuild = Position(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9287,7 +9309,7 @@ func (z *HolderLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HolderLoad) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Domain) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Domain) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 

@@ -51,6 +51,9 @@ type EpochRecord struct {
 	CommittedAt Timestamp
 }
 
+// EpochsPerGeneration separates the epochs of two generations, because a recovery does not know the last epoch of the lost one.
+const EpochsPerGeneration = 1_000_000_000
+
 // HistoryLength is the number of epochs that a Record retains.
 const HistoryLength = 4
 
@@ -61,6 +64,7 @@ type Record struct {
 	Attributes []byte     // Sealed listing attributes.
 	Epoch      uint64
 	// History[i] describes epoch Epoch-i, so History[0] names the current holder. Unused elements are zero.
+	// An element from before the first epoch of a generation had another number, which is not recorded.
 	History   [HistoryLength]EpochRecord
 	HeldSince Timestamp // The last change of holder.
 	Damage    Code      // CodeOK, CodeMissing, CodeCorrupt or CodeUnrecovered.

@@ -19,7 +19,7 @@ var parityRegistrations = []registration{
 	register[ReportSources](187, allRoles).since(FormatVersioned),
 	register[AwaitProtection](188, storeRoles).since(FormatVersioned),
 	register[Protection](189, noRoles).since(FormatVersioned),
-	register[ClearFormerHolder](192, noRoles).since(FormatVersioned),
+	register[ClearFormerHolder](192, RoleAdministrator).since(FormatVersioned),
 	register[CheckFormerCopies](193, RolePeer).since(FormatVersioned),
 	register[SetParityPolicy](194, noRoles).since(FormatTolerance),
 	register[HandoffRefusal](195, noRoles).since(FormatTolerance),
@@ -118,7 +118,7 @@ type CheckFormerCopies struct {
 	Recorded []CopyRef // At most MaxCopyRefCount.
 }
 
-// ClearFormerHolder ends a FormerHolder, unless a later rebuild has added to it. Only the leader proposes it. The reply is Done.
+// ClearFormerHolder ends a FormerHolder, unless a later rebuild has added to it. The leader proposes it, and so does a salvage that has emptied the disk. The reply is Done.
 type ClearFormerHolder struct {
 	Holder      PeerID
 	LastRebuild Position

@@ -386,6 +386,8 @@ type GroupStatus struct {
 	DisputeHolders       []PeerID      // The holder of each of LedgerSnapshot.Disputes.
 	Parity               ParityStatus
 	Chunks               ChunkStatus
+	// LacksSourceReplica means that the latest recovery has had no ledger of the lost generation.
+	LacksSourceReplica bool
 }
 
 // HolderLoad counts one holder's objects in one group.
@@ -409,6 +411,8 @@ type HolderLoad struct {
 	DecodableDamagedCount int64
 	// RestingByteCount is the part of ByteCount that does not move in one epoch of the archive, because its collection has a longer one.
 	RestingByteCount int64
+	// LastRebuild is that of the FormerHolder of RebuiltCount.
+	LastRebuild Position
 }
 
 // TransferStatus describes a pending transfer.

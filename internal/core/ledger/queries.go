@@ -145,6 +145,7 @@ func (l *Ledger) GetStatus(query *protocol.GetGroupStatus, now protocol.Timestam
 	status.Time, status.Format, status.HandoffCount, status.HandoffByteCount = now, l.format, l.handoffCount, l.handoffByteCount
 	status.PendingTransferCount, status.UnconfirmedWipeCount = int64(len(l.transfers.ListTransfers())), int64(len(l.wipes.unconfirmed))
 	status.Recovering, status.KeepsVersions = l.recovery.IsRunning(), l.recovery.HasQuarantine()
+	status.LacksSourceReplica = l.recovery.LacksSourceReplica()
 	status.Parity.AwaitingConsentCount = l.stripes.CountDecodableUnrecovered()
 	for _, dispute := range l.disputes {
 		status.DisputeHolders = append(status.DisputeHolders, dispute.Holder)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"custody/internal/core/ledger/recoverystate"
 	"custody/internal/protocol"
 )
 
@@ -137,8 +136,8 @@ func TestEpochsOfARebuiltGroupExceedThoseOfTheLostOne(t *testing.T) {
 	f.adoptLabel(peerB, newLabel("unrecorded", first+20, first+20))
 	f.openGroup()
 	f.storeObjects(peerC, "overwritten", "created")
-	for name, expected := range map[string]uint64{"recorded": recoverystate.EpochsPerGeneration + 1,
-		"unrecorded": recoverystate.EpochsPerGeneration + 1, "overwritten": recoverystate.EpochsPerGeneration + 1, "created": 1} {
+	for name, expected := range map[string]uint64{"recorded": protocol.EpochsPerGeneration + 1,
+		"unrecorded": protocol.EpochsPerGeneration + 1, "overwritten": protocol.EpochsPerGeneration + 1, "created": 1} {
 		if actual := f.expectLookup(name, protocol.CodeOK).Epoch; actual != expected {
 			t.Errorf("%s is in epoch %d, expected %d", name, actual, expected)
 		}

@@ -295,7 +295,8 @@ func TestVersion1RecordReplaysToVersion1Snapshot(t *testing.T) {
 func TestFixtureHasEveryCommand(t *testing.T) {
 	isCovered := map[string]bool{}
 	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands, raiseFixture.commands,
-		forkFixture.commands, disputeFixture.commands, monitorFixture.commands, parityFixture.commands, uploadFixture.commands, collectionFixture.commands) {
+		forkFixture.commands, disputeFixture.commands, monitorFixture.commands, parityFixture.commands, uploadFixture.commands, collectionFixture.commands,
+		trimFixture.commands) {
 		isCovered[protocol.GetMessageName(command)] = true
 	}
 	for _, message := range protocol.CreateEmptyMessages() {

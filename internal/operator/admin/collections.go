@@ -76,7 +76,7 @@ func (a *Admin) findCollection(name string) (protocol.Collection, error) {
 	return state, nil
 }
 
-// CreateCollection returns once every group reserves the name, and the administrators have the keys. Repeating it completes an interrupted call.
+// CreateCollection returns once every group reserves the name, and the administrators have the keys. Repeating it completes an interrupted call, and otherwise changes nothing.
 //
 // A credential learns of the collection only from the final order. No document has its ID before every group has confirmed that ID for this name.
 func (a *Admin) CreateCollection(ctx context.Context, issuer *Issuer, name string) (Collection, error) {
@@ -84,8 +84,9 @@ func (a *Admin) CreateCollection(ctx context.Context, issuer *Issuer, name strin
 		return Collection{}, protocol.NewError(protocol.CodeInvalid,
 			"the name is %q, expected 1 to 63 lower-case ASCII letters, digits, dots, hyphens and underscores, with a letter or digit first", name)
 	}
-	if _, err := a.findCollection(name); err == nil {
-		return Collection{}, protocol.NewError(protocol.CodePreconditionFailed, "collection %q exists", name)
+	if existing, err := a.findCollection(name); err == nil {
+		err = a.PublishKeyGrants(ctx, issuer)
+		return a.describeCollection(existing), err
 	} else if protocol.GetCode(err) != protocol.CodeNotFound {
 		return Collection{}, err
 	}

@@ -141,7 +141,7 @@ func (a *Admin) GetGroupStatus(ctx context.Context, id protocol.GroupID, query p
 	group.Leader, group.HasMajority, group.Term = new(a.session.GetLeader(id)), true, status.Term
 	group.ReachableVoterCount, group.IsRecovering, group.leaderTime = status.ReachableVoterCount, status.Recovering, status.Time
 	group.ObjectCount, group.OverdueCount, group.PendingTransferCount = status.ObjectCount, status.OverdueCount, status.PendingTransferCount
-	group.orphanedChunkCount = status.Chunks.OrphanedCount
+	group.orphanedChunkCount, group.lacksSourceReplica = status.Chunks.OrphanedCount, status.LacksSourceReplica
 	group.hasKeptCopy, group.FormatVersion = len(status.KeptHolders) > 0, status.Format
 	group.disputeHolders, group.parity = status.DisputeHolders, status.Parity
 	if status.ObjectCount > 0 {

@@ -43,6 +43,8 @@ type Issuer struct {
 	ReadProfile func(path string) (*profile.Profile, error)
 	// ListUnnamedPeers is that of an Admin. It is initially nil, and then the register and Contacts stand in for it.
 	ListUnnamedPeers func() ([]protocol.PeerID, error)
+	// IsRevoked is Admin.IsCredentialRevoked. It is initially nil, and then every profile can be renewed.
+	IsRevoked func(Credential) bool
 
 	name      string // Empty selects the name of the file.
 	authority *identity.Authority

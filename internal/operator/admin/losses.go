@@ -18,6 +18,8 @@ type Losses struct {
 	UnreachablePeers []protocol.PeerID `json:"unreachable_peers"` // They are not retired, and may return.
 	// UncheckedGroups have no majority, so no count or list covers their documents.
 	UncheckedGroups []protocol.GroupID `json:"unchecked_groups"`
+	// GroupsWithoutLedger were last rebuilt without a surviving witness, so no count or list has their lost documents.
+	GroupsWithoutLedger []protocol.GroupID `json:"groups_without_ledger"`
 	// Waiting documents cannot be read now, but UnreachablePeers have, or may have, their copies or enough shards.
 	Waiting []RecordedCopy `json:"waiting"`
 	// Lost documents cannot be read even if all UnreachablePeers return.
@@ -31,7 +33,12 @@ func (a *Admin) ListLosses(ctx context.Context, lostPeers []protocol.PeerID, inc
 	if err != nil {
 		return nil, err
 	}
-	losses := &Losses{UnreachablePeers: []protocol.PeerID{}, UncheckedGroups: []protocol.GroupID{}}
+	losses := &Losses{UnreachablePeers: []protocol.PeerID{}, UncheckedGroups: []protocol.GroupID{}, GroupsWithoutLedger: []protocol.GroupID{}}
+	for _, group := range survey.Groups {
+		if group.lacksSourceReplica {
+			losses.GroupsWithoutLedger = append(losses.GroupsWithoutLedger, group.ID)
+		}
+	}
 	for index := range survey.Peers {
 		switch peer := &survey.Peers[index]; {
 		case containsID(lostPeers, peer.ID):

@@ -11,12 +11,21 @@ import (
 	"time"
 
 	"custody/internal/base/concurrency"
+	"custody/internal/core/directory"
 	"custody/internal/network/transport"
 	"custody/internal/protocol"
 	"custody/internal/storage/datadir"
 )
 
 var errAddressExpired = errors.New("it has been absent for so long that its address has expired: revoke it if it is gone for good")
+
+// ErrRevoked is the refusal to renew a revoked profile. A revoked peer can be renewed, because its salvage needs a valid certificate.
+var ErrRevoked = protocol.NewError(protocol.CodeDenied, "is revoked for good, so no peer would accept it: 'custody invite' creates a new profile")
+
+// IsCredentialRevoked ignores the suspension of an administrator.
+func (a *Admin) IsCredentialRevoked(credential Credential) bool {
+	return readTable(a, func(table *directory.Table) bool { return table.Orders.IsCredentialRevoked(credential.getCaller()) })
+}
 
 // RenewalFailure names a peer that keeps its previous certificate.
 type RenewalFailure struct {
@@ -126,6 +135,9 @@ func (i *Issuer) renewProfile(path string) error {
 	renewed, err := i.ReadProfile(path)
 	if err != nil {
 		return err
+	}
+	if credential := DescribeCredential(renewed.Credentials.Certificate, ""); i.IsRevoked != nil && i.IsRevoked(credential) {
+		return fmt.Errorf("%s %s %w", credential.Role, credential.ID, ErrRevoked)
 	}
 	if renewed.Credentials.Certificate, err = i.renewCertificate(renewed.Credentials.Certificate); err != nil {
 		return err

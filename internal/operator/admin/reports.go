@@ -101,6 +101,7 @@ type Group struct {
 	leaderTime         protocol.Timestamp
 	disputeHolders     []protocol.PeerID
 	hasKeptCopy        bool
+	lacksSourceReplica bool
 	orphanedChunkCount int64
 	parity             protocol.ParityStatus
 }

@@ -49,7 +49,24 @@ func (a *Admin) SalvagePeer(ctx context.Context, source, receiver protocol.PeerI
 	if err := a.publishOrder(ctx, protocol.Order{Kind: protocol.OrderSalvage, Peers: []protocol.PeerID{source, 0}}); err != nil {
 		return result, err
 	}
-	return result, a.countRemainingRecords(ctx, &result)
+	if err := a.countRemainingRecords(ctx, &result); err != nil || result.LacksFinalReport || result.KeptCount > 0 || result.RecordedCount > 0 {
+		return result, err
+	}
+	return result, a.clearFormerHolder(ctx, source)
+}
+
+// clearFormerHolder ends the count of rebuilt documents on a revoked peer that has reported an empty disk. No leader can ask such a peer.
+func (a *Admin) clearFormerHolder(ctx context.Context, holder protocol.PeerID) error {
+	return a.visitEveryGroup(ctx, "recorded that the disk is empty", func(ctx context.Context, group protocol.GroupID) error {
+		_, status, err := a.GetGroupStatus(ctx, group, protocol.GetGroupStatus{IncludeHolders: true})
+		if err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(status.Holders, func(load protocol.HolderLoad) bool { return load.Holder == holder && load.LastRebuild != 0 }); index >= 0 {
+			_, err = callGroup[*protocol.Done](ctx, a, group, &protocol.ClearFormerHolder{Holder: holder, LastRebuild: status.Holders[index].LastRebuild})
+		}
+		return err
+	})
 }
 
 // endSalvages withdraws the access of each of sources that has a salvage. Its command fails if it is still running.

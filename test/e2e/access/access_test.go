@@ -107,17 +107,20 @@ var accessRules = map[string]accessRule{
 	"GetDerivation":     {roles: peerRole, path: groupPath},
 	"ConfirmColumns":    {roles: peerRole, path: groupPath},
 	"ReleaseParity":     {roles: peerRole, path: groupPath},
+	"DisperseShards":    {roles: peerRole, path: controlPath},
 	"ColumnRequest":     {roles: allRoles, path: dataPath},
 	"ReportSources":     {roles: allRoles, path: groupPath},
 	"GetStripes":        {roles: readerRoles, path: groupPath},
 	"AwaitProtection":   {roles: storeRoles, path: groupPath},
 
-	"PrepareDerivation": {}, "RemoveParity": {}, "MarkHolders": {}, "ClearFormerHolder": {}, "Derivation": {}, "ColumnHeader": {}, "ColumnGrants": {}, "ObjectStripes": {}, "Protection": {},
+	"PrepareDerivation": {}, "RemoveParity": {}, "MarkHolders": {}, "Derivation": {}, "ColumnHeader": {}, "ColumnGrants": {}, "ObjectStripes": {}, "Protection": {},
+	"SetParityPolicy": {}, "HandoffRefusal": {},
 
 	"OpenUpload":            {roles: storeRoles, path: groupPath},
 	"EndUpload":             {roles: storeRoles, path: groupPath},
 	"ListChunks":            {roles: readerRoles, path: groupPath},
 	"DiscardOrphanedChunks": {roles: administratorRole, path: groupPath},
+	"ClearFormerHolder":     {roles: administratorRole, path: groupPath},
 	"TrimUpload":            {roles: administratorRole, path: groupPath},
 	"OpenedUpload":          {}, "CollectUploads": {},
 

@@ -23,7 +23,11 @@ func startCollectionCluster(t *testing.T) *testcluster.Cluster {
 
 func expectDenial(t *testing.T, cluster *testcluster.Cluster, profilePath string, arguments ...string) {
 	t.Helper()
-	if output := cluster.RunCommand(append(arguments, "--json", "--profile", profilePath)...); output.ExitCode != 1 || output.GetErrorCode() != "denied" {
+	output := cluster.RunCommand(append(arguments, "--json", "--profile", profilePath)...)
+	if arguments[0] == "get" && slices.Contains(arguments, "-") { // Its stdout is the document.
+		output.Stdout = output.Stderr
+	}
+	if output.ExitCode != 1 || output.GetErrorCode() != "denied" {
 		t.Errorf("custody %q exited with %d, expected a denial: %s%s", arguments, output.ExitCode, output.Stdout, output.Stderr)
 	}
 }
@@ -48,9 +52,11 @@ func TestEachProfileReachesOnlyItsCollections(t *testing.T) {
 	cluster.PutDocuments(testcluster.Documents{"bucket/a": []byte("contents")})
 	cluster.RunCommand("collection", "create", "bucket").ExpectExitCode(1)
 	cluster.RunCommand("collection", "create", "Letters/1").ExpectExitCode(2)
-	harness.CreateCollection(t, cluster, "letters")
+	letters := harness.CreateCollection(t, cluster, "letters")
 	harness.CreateCollection(t, cluster, "photos")
-	cluster.RunCommand("collection", "create", "letters").ExpectExitCode(1)
+	if repeated := harness.CreateCollection(t, cluster, "letters"); repeated != letters {
+		t.Errorf("the repeated creation reports %+v, expected %+v", repeated, letters)
+	}
 	cluster.RunCommand("invite", "--role", "reader", "--collection", "bucket", "--out", filepath.Join(t.TempDir(), "none")).ExpectExitCode(3)
 	reader := harness.InviteToCollections(t, cluster, protocol.RoleReader, "letters").Path
 	writer := harness.InviteToCollections(t, cluster, protocol.RoleWriter, "letters", "photos").Path

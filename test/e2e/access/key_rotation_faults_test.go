@@ -178,3 +178,26 @@ func TestKeyRotationTrustsNoGenerationThatPrecedesARevocation(t *testing.T) {
 	testassert.RequireCode(t, err, protocol.CodeSuperseded)
 	expectGeneration(5, 0)
 }
+
+func TestReadOfALargeDocumentOutlastsAKeyRotationButNoOverwrite(t *testing.T) {
+	t.Parallel()
+	cluster, writer, _ := startWithLetter(t)
+	const name, size, headSize = "letters/video", client.MaxUnchunkedSize + 2*protocol.MaxChunkSize, 1000
+	storeVideo := func(seed byte) {
+		testassert.RequireValue(writer.Put(t.Context(), name, harness.NewSeededReader(seed, size), client.PutOptions{ExpectedSize: size}))
+	}
+	readAcross := func(replaceVersion func()) ([]byte, error) {
+		reader := testassert.RequireValue(writer.Get(t.Context(), name, client.GetOptions{}))
+		defer reader.Close()
+		head := testassert.RequireValue(io.ReadAll(io.LimitReader(reader, headSize))) // The reader has no buffers for the last chunks.
+		replaceVersion()
+		rest, err := io.ReadAll(reader)
+		return append(head, rest...), err
+	}
+	storeVideo(1)
+	if actual, err := readAcross(func() { cluster.RunCommand(rotationArguments...).ExpectExitCode(0) }); err != nil || !bytes.Equal(actual, harness.GenerateSeededBytes(1, size)) {
+		t.Errorf("the read has %d bytes and error %v, expected the %d of the document", len(actual), err, size)
+	}
+	_, err := readAcross(func() { storeVideo(2) })
+	testassert.RequireCode(t, err, protocol.CodeSuperseded)
+}

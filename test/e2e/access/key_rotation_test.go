@@ -101,7 +101,7 @@ func TestKeyRotationRunsBesideClientsAndShutsOutAnEarlierKey(t *testing.T) {
 		after.ContentType != "text/plain" || after.Metadata["from"] != "Ada" {
 		t.Errorf("the attributes are %+v, expected %+v", after.Attributes, described.Attributes)
 	}
-	cluster.RunCommand("renew", stolen.Path).ExpectExitCode(0)
+	harness.ExpectOutputText(t, cluster.RunCommand("renew", stolen.Path).ExpectExitCode(1).Stderr, "is revoked")
 	harness.SpreadOrders(cluster)
 	cluster.Admin.GetSession().AccessTable(func(table *directory.Table) {
 		if grants := table.Orders.ListKeyGrants(stolen.ID); len(grants) > 0 {

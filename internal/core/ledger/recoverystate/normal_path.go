@@ -126,13 +126,10 @@ func (s *State) RecordDelete(command *protocol.Delete, deleted *protocol.Label, 
 	}
 }
 
-// EpochsPerGeneration separates the epochs of two generations, because a recovery does not know the last epoch of the lost one.
-const EpochsPerGeneration = 1_000_000_000
-
 // GetNextEpoch returns the successor of an object's epoch, whose copy has the given transfer.
 func (s *State) GetNextEpoch(epoch uint64, transfer protocol.TransferID) uint64 {
 	if s.HasExtendedMetadata() && isInherited(s.ledger, transfer) {
-		epoch = max(epoch, uint64(s.ledger.getGeneration())*EpochsPerGeneration)
+		epoch = max(epoch, uint64(s.ledger.getGeneration())*protocol.EpochsPerGeneration)
 	}
 	return epoch + 1
 }

@@ -13,6 +13,11 @@ func (s *State) IsRunning() bool { return s != nil && s.phase == phaseRunning }
 // HasExtendedMetadata reports whether the generation compares timelines and lists aliases. Only one that an old release has started does not.
 func (s *State) HasExtendedMetadata() bool { return s != nil && s.versions.metadata.isExtended }
 
+// LacksSourceReplica reports whether the latest recovery has merged no ledger of the generation that it succeeds.
+func (s *State) LacksSourceReplica() bool {
+	return s.HasExtendedMetadata() && findLog(s.versions.metadata.logs, s.versions.metadata.replaced).Applied == 0
+}
+
 // IsAwaitingWitness reports whether a witness's ledger may still show that an adopted version has ended.
 func (s *State) IsAwaitingWitness() bool { return s != nil && len(s.merge.awaitedWitnesses) > 0 }
 

@@ -60,7 +60,7 @@ func (t *Table) CompleteStatus(status *protocol.GroupStatus, includesHolders boo
 		if !isListed {
 			index, status.Holders = len(status.Holders), append(status.Holders, protocol.HolderLoad{Holder: former.Holder})
 		}
-		status.Holders[index].RebuiltCount = former.RebuiltCount
+		status.Holders[index].RebuiltCount, status.Holders[index].LastRebuild = former.RebuiltCount, former.LastRebuild
 	}
 }
 
