@@ -133,10 +133,13 @@ func (b *backend) serveBucketCreation(response *responseWriter, request *http.Re
 		return gofakes3.ErrorMessage(gofakes3.ErrMalformedXML,
 			"the path names only a bucket, but the request is no CreateBucket with at most a LocationConstraint: upload to /BUCKET/KEY, with path-style addressing")
 	}
-	if err := checkBucketName(current.bucket); err != nil {
-		return err
+	err := checkBucketName(current.bucket)
+	if err == nil {
+		err = b.CreateBucket(request.Context(), current.bucket)
+	} else if b.buckets.confirmBucket(request.Context(), current.bucket) == nil { // Other clients accept more names than S3.
+		err = nil
 	}
-	if err := b.CreateBucket(request.Context(), current.bucket); err != nil {
+	if err != nil {
 		return err
 	}
 	response.Header().Set("Location", "/"+current.bucket)

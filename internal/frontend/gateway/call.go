@@ -90,6 +90,11 @@ func (c *call) adaptHeaders(request *http.Request) error {
 	header := request.Header
 	normalizeCopySource(header)
 	c.guarded.SignedAt, _ = time.Parse("20060102T150405Z", header.Get("X-Amz-Date")) // The header may be absent.
+	if c.operation == putObject || c.operation == copyObject || c.operation == createMultipartUpload {
+		if err := decodeMetadataHeaders(header); err != nil {
+			return err
+		}
+	}
 	switch c.operation {
 	case createBucket:
 		for name := range header {

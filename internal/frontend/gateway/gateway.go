@@ -84,8 +84,8 @@ func Serve(ctx context.Context, listener *webserver.Listener, config Config) err
 		guard: compat.NewGuard(config.Client),
 	}
 	library := gofakes3.New(storage,
-		gofakes3.WithMetadataSizeLimit(maxMetadataSize),
-		gofakes3.WithTimeSkewLimit(0), // Signature verification checks the time.
+		gofakes3.WithMetadataSizeLimit(0), // It would count the prefix of each key. decodeMetadataHeaders has the limit.
+		gofakes3.WithTimeSkewLimit(0),     // Signature verification checks the time.
 	)
 	storage.listings = listing.NewPager(listing.Config{
 		Gather:              storage.gatherEntries,

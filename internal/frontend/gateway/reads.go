@@ -35,8 +35,12 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 // checkRecord returns an object without contents, or the error of a read condition.
 func (c *call) checkRecord(key string, record *client.Record) (*gofakes3.Object, error) {
 	info := c.guarded.DescribeObject(record)
+	isRead := c.operation == getObject || c.operation == headObject
+	if isRead {
+		info.Metadata = encodeMetadata(info.Metadata, c.guarded.NeedsSimpleHeaders())
+	}
 	object, code := describeObject(key, &info), c.readConditions.checkRecord(record)
-	if c.operation == getObject || c.operation == headObject {
+	if isRead {
 		c.etag = info.GetETag()
 	} else if code != "" {
 		code = gofakes3.ErrPreconditionFailed

@@ -46,6 +46,9 @@ func NewRequest(request *http.Request, invocationID string) Request {
 // AcceptsInterimResponses reports whether the caller skips any number of "100 Continue" responses. Other clients than botocore may limit it.
 func (r *Request) AcceptsInterimResponses() bool { return r.caller.isBotocore() }
 
+// NeedsSimpleHeaders reports whether the caller reads headers as Latin-1, sends only ASCII, and fails on a response with over 100.
+func (r *Request) NeedsSimpleHeaders() bool { return r.caller.isBotocore() }
+
 func joinName(bucket, key string) string { return bucket + "/" + key }
 
 func splitName(name string) (bucket, key string) {
