@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"custody/client"
@@ -23,6 +24,10 @@ const attributePartitionCount = 256
 type attributeChange struct {
 	Directory string
 	Entry     attributeEntry
+	// KeepsEdits refuses the change if the line has a value that Entry lacks. The line may be its last copy.
+	KeepsEdits bool
+	// IsMoved removes the line, because Entry is in the attribute file of a bag.
+	IsMoved bool
 }
 
 // attributeChanges collects the changes of an export, because a listing has the documents of a directory in no order.
@@ -33,8 +38,9 @@ type attributeChanges struct {
 }
 
 // recordAttributes notes what the exported entry at path needs in an attribute file. hasExactTime means that the file holds the document's time.
-func (j *exporter) recordAttributes(path string, info client.Info, hasExactTime bool) error {
-	change := attributeChange{Directory: filepath.Dir(path), Entry: newAttributeEntry(info.Attributes)}
+// isNewFile means that any line for path describes another file.
+func (j *exporter) recordAttributes(path string, info client.Info, hasExactTime, isNewFile bool) error {
+	change := attributeChange{Directory: filepath.Dir(path), Entry: newAttributeEntry(info.Attributes), KeepsEdits: !isNewFile && !j.Overwrite}
 	change.Entry.Name = filepath.Base(path)
 	if isDirectoryName(info.Name) {
 		change.Entry.Name += "/"
@@ -75,14 +81,14 @@ func (j *exporter) hasAttributeFile(directory string) bool {
 func (j *exporter) writeAttributeFiles(ctx context.Context) error {
 	bagChanges := newPartitionedPaths(attributePartitionCount)
 	defer bagChanges.Close()
-	err := j.visitAttributeChanges(j.attributes.partitions, func(directory string, changes []attributeEntry) error {
+	err := j.visitAttributeChanges(j.attributes.partitions, func(directory string, changes []attributeChange) error {
 		bag, relative := j.findEnclosingBag(directory)
 		if bag == "" {
 			return j.updateAttributeFile(directory, changes)
 		}
-		for index, entry := range changes {
-			changes[index], entry.Name = attributeEntry{Name: entry.Name}, relative+entry.Name
-			if err := addAttributeChange(bagChanges, attributeChange{Directory: bag, Entry: entry}); err != nil {
+		for index, change := range changes {
+			changes[index].IsMoved, change.Directory, change.Entry.Name = true, bag, relative+change.Entry.Name
+			if err := addAttributeChange(bagChanges, change); err != nil {
 				return err
 			}
 		}
@@ -96,19 +102,19 @@ func (j *exporter) writeAttributeFiles(ctx context.Context) error {
 }
 
 // visitAttributeChanges passes the changes of each directory to applyChanges. It continues after an error of that, and returns the first.
-func (j *exporter) visitAttributeChanges(partitions *partitionedPaths, applyChanges func(directory string, changes []attributeEntry) error) (firstErr error) {
+func (j *exporter) visitAttributeChanges(partitions *partitionedPaths, applyChanges func(directory string, changes []attributeChange) error) (firstErr error) {
 	for index := range attributePartitionCount {
 		encodedChanges, err := partitions.readPaths(index)
 		if err != nil {
 			return err
 		}
-		changesByDirectory := map[string][]attributeEntry{}
+		changesByDirectory := map[string][]attributeChange{}
 		for _, encoded := range encodedChanges {
 			var change attributeChange
 			if err := json.Unmarshal([]byte(encoded), &change); err != nil {
 				return err
 			}
-			changesByDirectory[change.Directory] = append(changesByDirectory[change.Directory], change.Entry)
+			changesByDirectory[change.Directory] = append(changesByDirectory[change.Directory], change)
 		}
 		for directory, changes := range changesByDirectory {
 			if err := applyChanges(directory, changes); err != nil && firstErr == nil {
@@ -120,7 +126,7 @@ func (j *exporter) visitAttributeChanges(partitions *partitionedPaths, applyChan
 }
 
 // updateAttributeFile keeps the lines of other files, which may come from another export. finishDirectories makes the new name durable.
-func (j *exporter) updateAttributeFile(directory string, changes []attributeEntry) error {
+func (j *exporter) updateAttributeFile(directory string, changes []attributeChange) error {
 	defer fsutil.SerializeDirectoryAccess(filepath.Join(j.Directory, directory))()
 	path := filepath.Join(directory, AttributeFileName)
 	entries, err := readAttributeFile(filepath.Join(j.Directory, path))
@@ -128,21 +134,29 @@ func (j *exporter) updateAttributeFile(directory string, changes []attributeEntr
 		return err
 	}
 	previous := entries.encodeFile()
-	for _, entry := range changes {
-		if entry.isEmpty() {
+	var keptNames []string
+	for _, change := range changes {
+		switch entry := change.Entry; {
+		case change.KeepsEdits && !entries[entry.Name].isContainedIn(client.Attributes{ContentType: entry.ContentType, Metadata: entry.Metadata}):
+			keptNames = append(keptNames, entry.Name)
+		case entry.isEmpty() || change.IsMoved:
 			delete(entries, entry.Name)
-		} else {
+		default:
 			entries[entry.Name] = entry
 		}
 	}
-	contents := entries.encodeFile()
-	switch {
+	switch contents := entries.encodeFile(); {
 	case bytes.Equal(contents, previous):
-		return nil
 	case len(entries) == 0:
-		return j.root.Remove(path)
+		err = j.root.Remove(path)
+	default:
+		err = j.replaceFile(path, contents)
 	}
-	return j.replaceFile(path, contents)
+	if err == nil && len(keptNames) > 0 {
+		err = fmt.Errorf("%s has other values than the archive for %d files, such as %q: "+
+			"pass --overwrite to replace those lines, or store them with 'custody import --overwrite'", AttributeFileName, len(keptNames), slices.Min(keptNames))
+	}
+	return err
 }
 
 func (j *exporter) replaceFile(path string, contents []byte) error {

@@ -178,7 +178,7 @@ func (j *exporter) exportDocument(ctx context.Context, record client.Record) (is
 		j.removePartialFile(ctx, path)
 		status, err := j.root.Lstat(path)
 		if err == nil {
-			err = j.recordAttributes(path, record.Info, status.ModTime().Equal(getModificationTime(record.Info)))
+			err = j.recordAttributes(path, record.Info, status.ModTime().Equal(getModificationTime(record.Info)), false)
 		}
 		if err != nil {
 			j.recordResult(ctx, path, record.Info, err)
@@ -200,7 +200,7 @@ func (j *exporter) exportDirectory(ctx context.Context, path string, info client
 	if err := j.root.MkdirAll(path, directoryMode); err != nil {
 		return err
 	}
-	return j.recordAttributes(path, info, false)
+	return j.recordAttributes(path, info, false, false)
 }
 
 // claimPath fails if another document may have the same file.
@@ -343,7 +343,7 @@ func (j *exporter) queueDownload(ctx context.Context, record client.Record, path
 			} else {
 				j.addParents(path)
 				j.removePartialFile(ctx, path)
-				err = j.recordAttributes(path, info, written.hasExactTime)
+				err = j.recordAttributes(path, info, written.hasExactTime, true)
 			}
 			j.recordResult(ctx, path, info, err)
 		}

@@ -4,8 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"io/fs"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"custody/client"
 	"custody/internal/base/concurrency"
@@ -86,6 +91,7 @@ type storedSpellings struct {
 func (j *importer) listStoredSpellings(ctx context.Context) *storedSpellings {
 	stored := &storedSpellings{index: newSpellingIndex(j.Directory, j.Prefix), groupErrors: make([]error, j.archive.GetGroupCount())}
 	if j.archive.IsWriteOnly() {
+		j.probeSpellings(ctx, stored)
 		return stored
 	}
 	var mutex sync.Mutex
@@ -106,6 +112,54 @@ func (j *importer) listStoredSpellings(ctx context.Context) *storedSpellings {
 		}
 	}
 	return stored
+}
+
+// probeSpellings fills stored for a profile that cannot list. It asks for the usual spellings of each entry of the tree that has several.
+func (j *importer) probeSpellings(ctx context.Context, stored *storedSpellings) {
+	var mutex sync.Mutex
+	var workers errgroup.Group
+	workers.SetLimit(importWorkerCount)
+	probeName := func(name string) {
+		group := j.archive.GetGroup(name)
+		mutex.Lock()
+		hasFailed := stored.groupErrors[group] != nil // Each further name would wait for its own timeout.
+		mutex.Unlock()
+		if hasFailed {
+			return
+		}
+		exists, err := j.archive.HasRecord(ctx, name)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if exists {
+			stored.index.addName(name)
+		} else if linkErr := j.archive.CheckLink(err); linkErr != nil {
+			stored.groupErrors = slices.Repeat([]error{linkErr}, len(stored.groupErrors))
+		} else if err != nil && client.GetCode(err) != client.CodeUnrecovered {
+			stored.groupErrors[group] = err
+		}
+	}
+	// The walk of the import reports each error.
+	_ = filepath.WalkDir(j.Directory, func(path string, entry fs.DirEntry, _ error) error {
+		relative, _ := filepath.Rel(j.Directory, path)
+		if relative = filepath.ToSlash(relative); entry != nil && entry.IsDir() {
+			relative = strings.TrimPrefix(relative+"/", "./")
+		}
+		if !hasOtherSpellings(j.Prefix + relative) {
+			return ctx.Err()
+		}
+		for _, prefix := range listSpellings(j.Prefix) {
+			for _, spelling := range listSpellings(relative) {
+				if client.ValidateName(prefix+spelling) == nil {
+					workers.Go(func() error {
+						probeName(prefix + spelling)
+						return nil
+					})
+				}
+			}
+		}
+		return ctx.Err()
+	})
+	_ = workers.Wait() // A worker returns no error.
 }
 
 // claimName is that of the index, but fails if a group that may have the document has not answered.

@@ -12,6 +12,7 @@ import (
 
 	"custody/client"
 	"custody/internal/frontend/filetree"
+	"custody/internal/protocol"
 	"custody/test/e2e/harness"
 	"custody/test/testassert"
 	"custody/test/testcluster"
@@ -165,4 +166,48 @@ func TestImportStoresNoSecondSpellingBesideAnUnavailableGroup(t *testing.T) {
 	if summary := testcluster.ParseJSON[harness.TreeSummary](output); summary.CopiedCount > 0 || output.ExitCode == 0 || !strings.Contains(output.Stderr, "group") {
 		t.Errorf("summary is %+v with exit code %d, expected refusals and no store: %s", summary, output.ExitCode, output.Stderr)
 	}
+}
+
+func TestRepeatedExportKeepsAnEditedAttributeLine(t *testing.T) {
+	t.Parallel()
+	cluster, destination := harness.StartSmallCluster(t, false), t.TempDir()
+	attributePath := filepath.Join(destination, filetree.AttributeFileName)
+	expectLine := func(expected string) {
+		t.Helper()
+		harness.ExpectOutputText(t, string(testassert.RequireValue(os.ReadFile(attributePath))), expected)
+	}
+	for _, metadata := range []map[string]string{{"title": "stored"}, {"title": "stored", "year": "1921"}} {
+		putWithAttributes(t, cluster, "b/a", "a", "", metadata)
+		cluster.RunCommand("export", "b", destination).ExpectExitCode(0)
+	}
+	expectLine("1921")
+	harness.WriteFileTree(t, destination, testcluster.Documents{filetree.AttributeFileName: []byte(`{"name":"a","metadata":{"title":"edited"}}`)})
+	for _, metadata := range []map[string]string{nil, {"title": "stored"}} {
+		putWithAttributes(t, cluster, "b/a", "a", "", metadata)
+		harness.ExpectOutputText(t, cluster.RunCommand("export", "b", destination).ExpectExitCode(1).Stderr, "other values", "--overwrite")
+		expectLine("edited")
+	}
+	cluster.RunCommand("export", "b", destination, "--overwrite").ExpectExitCode(0)
+	expectLine("stored")
+}
+
+func TestVerifyComparesAFileThatIsNamedLikeAnAttributeFile(t *testing.T) {
+	t.Parallel()
+	cluster, name := harness.StartSmallCluster(t, false), strings.ToUpper(filetree.AttributeFileName)
+	cluster.PutDocuments(testcluster.Documents{"b/" + name: []byte("stored")})
+	directory := writeTemporaryTree(t, testcluster.Documents{name: []byte("edited")})
+	harness.ExpectOutputText(t, cluster.RunCommand("verify", "b", "--against", directory).ExpectExitCode(1).Stdout, "1 different")
+}
+
+func TestDepositorStoresNoSecondSpellingOfAName(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	harness.CreateCollection(t, cluster, "reports")
+	depositor, reader := harness.InviteToCollections(t, cluster, protocol.RoleDepositor, "reports"), harness.InviteToCollections(t, cluster, protocol.RoleReader, "reports")
+	directory, composed := t.TempDir(), "caf\u00e9"
+	harness.WriteFileTree(t, directory, testcluster.Documents{composed + "/menu": []byte("menu")})
+	cluster.RunCommand("import", directory, "reports/box", "--profile", depositor.Path).ExpectExitCode(0)
+	testassert.RequireNoError(t, os.Rename(filepath.Join(directory, composed), filepath.Join(directory, norm.NFD.String(composed))))
+	cluster.RunCommand("import", directory, "reports/box", "--profile", depositor.Path).ExpectExitCode(0)
+	harness.ExpectListedNames(t, cluster.OpenClient(reader.Path, client.Options{}), client.ListOptions{Prefix: "reports/"}, "reports/box/"+composed+"/menu")
 }
