@@ -40,3 +40,8 @@ Three seeks in a video of 300 MB, stored as chunks, made 40 requests for 163 MB 
 With `preload="auto"` they take 0.3–0.4 s, and one request each. The price is that opening a video buffers it.
 
 Without the policy on presigned responses, the test's HTML and SVG documents both ran their scripts.
+
+## Later changes
+
+Two of these choices were wrong. Shared listings gave [old search results](bugs/reading-page-shows-old-and-truncated-results.md), so every view now lists for itself.
+The policy did not stop [connections and PDF dialogs](bugs/stored-document-reveals-its-reader.md), so those types are now downloaded.

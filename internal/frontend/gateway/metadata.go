@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/rclone/gofakes3"
@@ -20,6 +21,8 @@ const (
 	systemMetadataPrefix = ":"
 	defaultContentType   = "binary/octet-stream"
 )
+
+var standardHeaders = []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Expires"}
 
 func quoteETag(etag string) string { return `"` + etag + `"` }
 
@@ -64,6 +67,12 @@ func newStoredChecksums(name, value string) map[string]string {
 	return map[string]string{strings.ToLower(strings.TrimPrefix(name, payload.ChecksumPrefix)): value}
 }
 
+// isStoredHeader reports whether an S3 request can store that header. The Go client can store any key, but a browser would obey Refresh or Link.
+func isStoredHeader(name string) bool {
+	name = http.CanonicalHeaderKey(name)
+	return strings.HasPrefix(name, "X-Amz-") || slices.Contains(standardHeaders, name)
+}
+
 // describeObject returns an object without contents. The responseWriter sets its ETag.
 func describeObject(key string, info *client.Info) *gofakes3.Object {
 	headers := map[string]string{
@@ -74,6 +83,8 @@ func describeObject(key string, info *client.Info) *gofakes3.Object {
 		name, isSystemMetadata := strings.CutPrefix(metadataKey, systemMetadataPrefix)
 		if !isSystemMetadata {
 			name = userMetadataPrefix + metadataKey
+		} else if !isStoredHeader(name) {
+			continue
 		}
 		headers[name] = value
 	}

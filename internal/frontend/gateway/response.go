@@ -59,9 +59,9 @@ func (w *responseWriter) correctHeader() {
 		return strings.HasPrefix(name, "Access-Control-") || isError && name == "Content-Encoding"
 	})
 	header.Set("Server", "custody")
-	if w.call.query.Has("X-Amz-Signature") { // A browser can open a presigned URL, in the origin of the reading page.
-		header.Set("Content-Security-Policy", webpage.GetDocumentPolicy(header.Get("Content-Type")))
-		header.Set("X-Content-Type-Options", "nosniff")
+	// A browser can open a presigned URL, in the origin of the reading page. Every other body is the gateway's own XML.
+	if w.call.query.Has("X-Amz-Signature") && w.call.operation == getObject && w.status < http.StatusMultipleChoices {
+		webpage.ProtectDocument(header)
 	}
 	if !isError && slices.Contains(encryptedOperations, w.call.operation) {
 		header.Set(encryptionHeader, encryptionAlgorithm)

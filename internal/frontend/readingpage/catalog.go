@@ -14,12 +14,12 @@ import (
 )
 
 const (
-	// replyTimeout is how long a request waits for a listing, before it is answered with an older or a partial one.
+	// replyTimeout is how long a request waits for a listing, before it is answered with a partial one.
 	replyTimeout = 600 * time.Millisecond
 	// abandonTimeout ends a listing for which no browser has asked any more, so that it does not fill a slow link.
 	abandonTimeout = 15 * time.Second
-	// retentionTimeout removes an unused listing, and with it the names, from memory.
-	retentionTimeout = 30 * time.Minute
+	// retentionTimeout is how long a listing that has ended waits for the last poll of its browser.
+	retentionTimeout = 15 * time.Second
 
 	maxListingSize   = 128 << 20 // About 400,000 documents.
 	maxRetainedSize  = 512 << 20
@@ -37,37 +37,33 @@ type listingKey struct {
 
 // listing is one pass over the archive. It has every document that existed from startedAt to its end, unless err is set.
 type listing struct {
+	key       listingKey
 	startedAt time.Time
 	finished  chan struct{}
+	cancel    context.CancelFunc
 	abandon   *time.Timer
 
 	// The catalog's mutex guards these. rows only grows, until a sorted copy replaces it at the end.
-	rows []*row
-	size int
-	err  error
+	rows  []*row
+	size  int
+	state listingState
+	err   error
 }
 
-// catalogEntry has at least one of its two listings.
-type catalogEntry struct {
-	last, running *listing
-	usedAt        time.Time
-	expiry        *time.Timer
-}
-
-// catalog shares listings between requests. The peers cannot sort or search sealed names, so every page and every search needs a whole listing.
+// catalog runs the listings for which browsers poll. The peers cannot sort or search sealed names, so every page and every search needs a whole listing.
+// No view gets rows that were listed before its first request, because documents and the profile's rights may have changed since.
 type catalog struct {
 	lifetime       context.Context
 	lister         Lister
 	createdAt      time.Time
 	maxListingSize int
 
-	mutex        sync.Mutex
-	entries      map[listingKey]*catalogEntry
-	runningCount int
+	mutex    sync.Mutex
+	listings []*listing // In the order of their starts.
 }
 
 func newCatalog(lifetime context.Context, lister Lister) *catalog {
-	return &catalog{lifetime: lifetime, lister: lister, createdAt: time.Now(), maxListingSize: maxListingSize, entries: map[listingKey]*catalogEntry{}}
+	return &catalog{lifetime: lifetime, lister: lister, createdAt: time.Now(), maxListingSize: maxListingSize}
 }
 
 // snapshot is what a request gets of a listing. The caller must not modify rows.
@@ -83,12 +79,11 @@ type listingState string
 
 const (
 	stateComplete listingState = "complete"
-	stateFailed   listingState = "failed"   // It has ended, and lacks documents.
-	statePartial  listingState = "partial"  // It is still running, and its rows are not sorted.
-	stateOutdated listingState = "outdated" // It started too early, and a newer one is running.
+	stateFailed   listingState = "failed"  // It has ended, and lacks documents.
+	statePartial  listingState = "partial" // It is still running, and its rows are not sorted.
 )
 
-// getSnapshot returns a listing that started at notBefore or later, if one ends within replyTimeout.
+// getSnapshot returns a listing that started at notBefore or later. It waits for its end for at most replyTimeout.
 func (c *catalog) getSnapshot(ctx context.Context, key listingKey, notBefore time.Time) (snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
@@ -104,61 +99,75 @@ func (c *catalog) getSnapshot(ctx context.Context, key listingKey, notBefore tim
 	}
 }
 
-// requestListing returns the best snapshot so far and, unless that is final, the end of the listing that may improve on it.
+// requestListing returns the snapshot so far and, unless that is final, the end of its listing.
 func (c *catalog) requestListing(key listingKey, notBefore time.Time) (result snapshot, finished <-chan struct{}, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entry := c.entries[key]
-	isCurrent := entry != nil && entry.last != nil && !entry.last.startedAt.Before(notBefore)
-	if !isCurrent && (entry == nil || entry.running == nil) {
-		if c.runningCount >= maxRunningCount {
-			return snapshot{}, nil, errTooManyListings
+	index := slices.IndexFunc(c.listings, func(l *listing) bool { return l.key == key && !l.startedAt.Before(notBefore) })
+	if index < 0 {
+		if err := c.startListing(key); err != nil {
+			return snapshot{}, nil, err
 		}
-		entry = c.startListing(key)
+		index = len(c.listings) - 1
 	}
-	entry.usedAt = time.Now()
-	entry.expiry.Reset(retentionTimeout)
-	switch last := entry.last; {
-	case isCurrent && last.err == nil:
-		return snapshot{last.rows, last.startedAt, stateComplete, nil}, nil, nil
-	case isCurrent:
-		return snapshot{last.rows, last.startedAt, stateFailed, last.err}, nil, nil
-	case last != nil && last.err == nil:
-		result = snapshot{last.rows, last.startedAt, stateOutdated, nil}
-	default:
-		result = snapshot{entry.running.rows, entry.running.startedAt, statePartial, nil}
+	found := c.listings[index]
+	if found.state == statePartial {
+		found.abandon.Reset(abandonTimeout)
+		finished = found.finished
 	}
-	entry.running.abandon.Reset(abandonTimeout)
-	return result, entry.running.finished, nil
+	return snapshot{found.rows, found.startedAt, found.state, found.err}, finished, nil
 }
 
-// startListing requires mutex.
-func (c *catalog) startListing(key listingKey) *catalogEntry {
-	entry := c.entries[key]
-	if entry == nil {
-		entry = &catalogEntry{expiry: time.AfterFunc(retentionTimeout, c.removeUnusedEntries)}
-		c.entries[key] = entry
+// startListing requires mutex. Of two running listings of key, it replaces the newer, whose browsers accept the replacement too.
+// The older one continues, so that a stream of requests cannot keep every listing from ending.
+func (c *catalog) startListing(key listingKey) error {
+	running := slices.DeleteFunc(slices.Clone(c.listings), func(l *listing) bool { return l.state != statePartial })
+	runningCount := len(running)
+	if sameKey := slices.DeleteFunc(running, func(l *listing) bool { return l.key != key }); len(sameKey) > 1 {
+		sameKey[1].cancel()
+		c.removeListing(sameKey[1])
+	} else if runningCount >= maxRunningCount {
+		return errTooManyListings
 	}
 	ctx, cancel := context.WithCancel(c.lifetime)
-	started := &listing{startedAt: time.Now(), finished: make(chan struct{}), abandon: time.AfterFunc(abandonTimeout, cancel)}
-	entry.running = started
-	c.runningCount++
-	go func() {
-		defer cancel()
-		err := c.collectRows(ctx, key, started)
-		started.abandon.Stop()
-		sorted := slices.SortedFunc(slices.Values(started.rows), compareRows) // Only this goroutine changes the field.
+	started := &listing{
+		key: key, startedAt: time.Now(), finished: make(chan struct{}), cancel: cancel, abandon: time.AfterFunc(abandonTimeout, cancel), state: statePartial,
+	}
+	c.listings = append(c.listings, started)
+	go c.runListing(ctx, started)
+	return nil
+}
+
+func (c *catalog) runListing(ctx context.Context, target *listing) {
+	defer target.cancel()
+	defer close(target.finished)
+	err := c.collectRows(ctx, target.key, target)
+	sorted := slices.SortedFunc(slices.Values(target.rows), compareRows) // Only this goroutine changes the field.
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	target.abandon.Stop()
+	if ctx.Err() != nil {
+		c.removeListing(target)
+		return
+	}
+	target.rows, target.err, target.state = sorted, err, stateComplete
+	if err != nil {
+		target.state = stateFailed
+	}
+	time.AfterFunc(retentionTimeout, func() {
 		c.mutex.Lock()
-		started.rows, started.err, entry.running = sorted, err, nil
-		c.runningCount--
-		if ctx.Err() == nil {
-			entry.last = started
-		}
-		c.mutex.Unlock()
-		close(started.finished)
-		c.removeUnusedEntries()
-	}()
-	return entry
+		defer c.mutex.Unlock()
+		c.removeListing(target)
+	})
+	c.removeExcessListings(target)
+}
+
+// removeListing requires mutex. It releases the rows of a listing that has ended, which its timer still references.
+func (c *catalog) removeListing(removed *listing) {
+	c.listings = slices.DeleteFunc(c.listings, func(l *listing) bool { return l == removed })
+	if removed.state != statePartial {
+		removed.rows = nil
+	}
 }
 
 func (c *catalog) listEntries(ctx context.Context, key listingKey) iter.Seq2[client.Entry, error] {
@@ -197,26 +206,15 @@ func (c *catalog) collectRows(ctx context.Context, key listingKey, target *listi
 	return unconfirmedErr
 }
 
-// removeUnusedEntries retains the most recently used listings that fit the limits.
-func (c *catalog) removeUnusedEntries() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var keys []listingKey
-	for key, entry := range c.entries {
-		if entry.running == nil {
-			keys = append(keys, key)
+// removeExcessListings requires mutex. It retains ended, and the newest other listings that have ended and fit the limits.
+func (c *catalog) removeExcessListings(ended *listing) {
+	count, totalSize := 1, ended.size
+	for _, other := range slices.Backward(slices.Clone(c.listings)) {
+		if other == ended || other.state == statePartial {
+			continue
 		}
-	}
-	slices.SortFunc(keys, func(left, right listingKey) int { return c.entries[right].usedAt.Compare(c.entries[left].usedAt) })
-	totalSize := 0
-	for index, key := range keys {
-		entry := c.entries[key]
-		if entry.last != nil {
-			totalSize += entry.last.size
-		}
-		if entry.last == nil || totalSize > maxRetainedSize || index >= maxRetainedCount || time.Since(entry.usedAt) >= retentionTimeout {
-			entry.expiry.Stop()
-			delete(c.entries, key)
+		if count, totalSize = count+1, totalSize+other.size; count > maxRetainedCount || totalSize > maxRetainedSize {
+			c.removeListing(other)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"mime"
 	"net/http"
 	"net/url"
 	"path"
@@ -54,7 +53,7 @@ func (s *documentServer) serveDescription(response http.ResponseWriter, request 
 	result := description{
 		Size: record.Size, Version: record.Version, StoredAt: record.ModifiedAt, ContentType: record.ContentType, Metadata: [][2]string{},
 		Viewer: chooseFormat(&record.Info).viewer,
-		// The last segment is only the title and the file name that a PDF viewer shows.
+		// The last segment is only the title of a tab that opens the URL.
 		URL: "contents/" + url.PathEscape(getFileName(record.Name)) + "?" + query.Encode(),
 	}
 	for _, key := range listDescriptiveMetadata(record.Metadata) {
@@ -77,7 +76,6 @@ func getFileName(name string) string {
 // serveContents reads from the archive for each request. The URL fixes the version, so that the ranges of a video never mix two.
 func (s *documentServer) serveContents(response http.ResponseWriter, request *http.Request) {
 	header, query := response.Header(), request.URL.Query()
-	header.Set("Content-Security-Policy", webpage.GetDocumentPolicy(""))
 	name := query.Get("name")
 	version, _ := strconv.ParseUint(query.Get("version"), 10, 64) // No ticket exists for version zero.
 	if !s.sessions.isTicketValid(query.Get("ticket"), name, client.Version(version)) {
@@ -101,11 +99,12 @@ func (s *documentServer) serveContents(response http.ResponseWriter, request *ht
 	if mediaType == "" || query.Has("download") {
 		mediaType, disposition = "application/octet-stream", "attachment"
 	} else if mediaType == "text/plain" {
-		mediaType += "; charset=utf-8"
+		mediaType = getTextType(&record.Info)
 	}
 	header.Set("Content-Type", mediaType)
-	header.Set("Content-Security-Policy", webpage.GetDocumentPolicy(mediaType))
-	header.Set("Content-Disposition", mime.FormatMediaType(disposition, map[string]string{"filename": getFileName(name)}))
+	// Browsers decode percent signs even in a plain filename parameter, so the name is always encoded.
+	header.Set("Content-Disposition", disposition+"; filename*=utf-8''"+strings.ReplaceAll(url.QueryEscape(getFileName(name)), "+", "%20"))
+	webpage.ProtectDocument(header)
 	header.Set("ETag", fmt.Sprintf(`"%d"`, version)) // A browser resumes a download only with a validator.
 	if strings.Contains(request.Header.Get("Range"), ",") {
 		request.Header.Del("Range") // HTTP allows the whole document as the answer to several ranges.

@@ -15,8 +15,6 @@ import (
 const (
 	pageRowCount = 100
 	maxWordCount = 16
-	// searchReusePeriod lets a series of searches share one listing. A directory is listed again at each visit.
-	searchReusePeriod = time.Minute
 )
 
 // listingPage is one page of a directory or a search.
@@ -29,12 +27,12 @@ type listingPage struct {
 	State       listingState `json:"state"`
 	Error       string       `json:"error,omitempty"`
 	AgeSeconds  float64      `json:"age_seconds"` // Since the listing started.
-	// NotBefore is the parameter of that name for the following polls and pages, so that they do not start further listings.
+	// NotBefore is the parameter of that name for the following polls, so that they do not start further listings.
 	// It counts nanoseconds on the gateway's clock.
 	NotBefore string `json:"not_before"`
 }
 
-// serveListing takes the parameters prefix, search, page, not_before and refresh.
+// serveListing takes the parameters prefix, search, page and not_before. Without the last, it starts a listing.
 func (c *catalog) serveListing(response http.ResponseWriter, request *http.Request, _ *session) {
 	query := request.URL.Query()
 	key := listingKey{prefix: query.Get("prefix"), isRecursive: query.Has("search")}
@@ -50,8 +48,6 @@ func (c *catalog) serveListing(response http.ResponseWriter, request *http.Reque
 	notBefore := time.Since(c.createdAt)
 	if earlier, err := strconv.ParseInt(query.Get("not_before"), 10, 64); err == nil {
 		notBefore = min(notBefore, time.Duration(earlier))
-	} else if key.isRecursive && !query.Has("refresh") {
-		notBefore -= searchReusePeriod
 	}
 	result, err := c.getSnapshot(request.Context(), key, c.createdAt.Add(notBefore))
 	if err != nil {

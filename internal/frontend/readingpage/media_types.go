@@ -1,6 +1,7 @@
 package readingpage
 
 import (
+	"cmp"
 	"mime"
 	"path"
 	"slices"
@@ -17,7 +18,6 @@ type viewer string
 
 const (
 	viewerNone  viewer = ""
-	viewerPDF   viewer = "pdf"
 	viewerText  viewer = "text"
 	viewerImage viewer = "image"
 	viewerVideo viewer = "video"
@@ -31,8 +31,8 @@ type format struct {
 }
 
 // viewedFormats are the only media types that the page sends for display, whatever type a document was stored with.
+// PDF is absent, because a browser's viewer runs the document's script, which can show a dialog over the page.
 var viewedFormats = []format{
-	{viewerPDF, "application/pdf", ".pdf"},
 	{viewerText, "text/plain", ".txt .md .csv .tsv .json .xml .html .htm .log .eml .srt .vtt"},
 	{viewerImage, "image/jpeg", ".jpg .jpeg"},
 	{viewerImage, "image/png", ".png"},
@@ -40,7 +40,7 @@ var viewedFormats = []format{
 	{viewerImage, "image/webp", ".webp"},
 	{viewerImage, "image/avif", ".avif"},
 	{viewerImage, "image/bmp", ".bmp"},
-	{viewerImage, "image/svg+xml", ".svg"}, // An img element runs no script, and neither does the sandbox of its URL.
+	{viewerImage, "image/svg+xml", ".svg"}, // Only an img element shows it. Its URL is a download.
 	{viewerVideo, "video/mp4", ".mp4 .m4v .mov"},
 	{viewerVideo, "video/webm", ".webm .mkv"},
 	{viewerVideo, "video/ogg", ".ogv"},
@@ -65,4 +65,10 @@ func chooseFormat(info *client.Info) format {
 		return format{}
 	}
 	return viewedFormats[index]
+}
+
+// getTextType returns the Content-Type of a document that is shown as text, with its stored charset.
+func getTextType(info *client.Info) string {
+	_, parameters, _ := mime.ParseMediaType(info.ContentType) // A malformed type counts as none.
+	return mime.FormatMediaType("text/plain", map[string]string{"charset": cmp.Or(parameters["charset"], "utf-8")})
 }

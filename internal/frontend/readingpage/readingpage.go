@@ -42,7 +42,7 @@ func NewHandler(ctx context.Context, config Config) http.Handler {
 	listings := newCatalog(ctx, config.Client)
 	mux := webpage.NewMux(assets)
 	mux.HandleFunc("POST /api/sign-in", sessions.serveSignIn)
-	mux.Handle("POST /api/sign-out", sessions.requireSession(sessions.serveSignOut))
+	mux.HandleFunc("POST /api/sign-out", sessions.serveSignOut)
 	mux.Handle("GET /api/listing", sessions.requireSession(listings.serveListing))
 	mux.Handle("GET /api/document", sessions.requireSession(documents.serveDescription))
 	mux.HandleFunc("GET /contents/{filename}", documents.serveContents)

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -74,9 +75,11 @@ func TestOnlyAWholeAndCurrentListingIsComplete(t *testing.T) {
 		expectPage(t, listings, poll, "complete a b c d")
 
 		lister.names = []string{"e", "c", "b", "a"}
-		poll = expectPage(t, listings, "", "outdated a b c d")
-		expectPage(t, listings, "", "outdated a b c e") // The listing that it joined had started before this request.
+		poll = expectPage(t, listings, "", "partial c e")
+		lister.names = []string{"f", "c", "b", "a"}
+		laterPoll := expectPage(t, listings, "", "partial c f") // It does not join the listing that had started before this request.
 		expectPage(t, listings, poll, "complete a b c e")
+		expectPage(t, listings, laterPoll, "complete a b c f")
 		time.Sleep(time.Second)
 		synctest.Wait()
 
@@ -87,25 +90,39 @@ func TestOnlyAWholeAndCurrentListingIsComplete(t *testing.T) {
 	})
 }
 
-func TestSearchesShareAListingForAMinute(t *testing.T) {
+func TestEverySearchListsAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lister := &slowLister{names: []string{"ΟΔΌΣ", "Straße"}}
 		listings := newCatalog(t.Context(), lister)
 		expectPage(t, listings, "search=οδος", "complete ΟΔΌΣ")
 		expectPage(t, listings, "search=ß+stra", "complete Straße")
 		lister.names = []string{"new"}
-		expectPage(t, listings, "search=new", "complete")
-		time.Sleep(searchReusePeriod)
-		expectPage(t, listings, "search=new", "complete new")
-		expectPage(t, listings, "search=new&refresh", "complete new")
+		poll := expectPage(t, listings, "search=new", "complete new")
+		expectPage(t, listings, "search=new"+poll, "complete new")
 		if count := lister.startCount.Load(); count != 3 {
 			t.Errorf("%d listings have started, expected 3", count)
 		}
 		time.Sleep(retentionTimeout + time.Second)
 		synctest.Wait()
-		if count := len(listings.entries); count != 0 {
+		if count := len(listings.listings); count != 0 {
 			t.Errorf("%d unused listings are retained, expected 0", count)
 		}
+	})
+}
+
+func TestStreamOfRequestsLetsTheFirstListingEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lister := &slowLister{names: slices.Repeat([]string{"a"}, 40)}
+		listings, firstRequestAt := newCatalog(t.Context(), lister), time.Now()
+		for range 20 {
+			if _, err := listings.getSnapshot(t.Context(), listingKey{}, time.Now()); err != nil || lister.activeCount.Load() > 2 {
+				t.Fatalf("%d listings run, and the error is %v, expected at most 2 and none", lister.activeCount.Load(), err)
+			}
+		}
+		if result, _ := listings.getSnapshot(t.Context(), listingKey{}, firstRequestAt); result.state != stateComplete {
+			t.Errorf("the first listing is %s, expected complete", result.state)
+		}
+		time.Sleep(abandonTimeout)
 	})
 }
 
@@ -121,8 +138,8 @@ func TestListingsAreBoundedAndEndWithoutABrowser(t *testing.T) {
 		}
 		time.Sleep(abandonTimeout + time.Second)
 		synctest.Wait()
-		if count := lister.activeCount.Load(); count != 0 || len(listings.entries) != 0 {
-			t.Errorf("%d abandoned listings run, and %d are retained, expected none", count, len(listings.entries))
+		if count := lister.activeCount.Load(); count != 0 || len(listings.listings) != 0 {
+			t.Errorf("%d abandoned listings run, and %d are retained, expected none", count, len(listings.listings))
 		}
 	})
 }
@@ -131,7 +148,7 @@ func TestSessionEndsWhenIdleOrDisplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := &sessionTable{sessions: map[sessionID]*session{}}
 		isValid := func(s *session) bool { return table.isTicketValid(s.createTicket("box/a", 1), "box/a", 1) }
-		idle, active := table.createSession(), table.createSession()
+		idle, active := table.createSession(""), table.createSession("")
 		for range 2 {
 			if time.Sleep(sessionIdleTimeout - time.Second); !isValid(active) {
 				t.Error("the active session has ended")
@@ -141,7 +158,7 @@ func TestSessionEndsWhenIdleOrDisplaced(t *testing.T) {
 			t.Error("the ticket of an idle session, or of another version, is valid")
 		}
 		for range maxSessionCount - 1 {
-			table.createSession()
+			table.createSession("")
 		}
 		if len(table.sessions) != maxSessionCount || !isValid(active) {
 			t.Errorf("the table has %d sessions, expected %d with the active one", len(table.sessions), maxSessionCount)

@@ -64,14 +64,24 @@ func compareRows(left, right *row) int {
 	return 1
 }
 
+// baseLetters replaces the lower-case letters that Unicode does not decompose.
+var baseLetters = strings.NewReplacer("ł", "l", "ø", "o", "đ", "d", "ħ", "h", "ŧ", "t", "ß", "ss", "æ", "ae", "œ", "oe")
+
+// isAccent reports whether character is a mark that writers may omit. The marks of other scripts, such as Devanagari and Thai,
+// are vowels and tones, and the two voicing marks of kana make other consonants.
+func isAccent(character rune) bool {
+	return character > unicode.MaxASCII && unicode.Is(unicode.Mn, character) && character != '\u3099' && character != '\u309a' &&
+		unicode.In(character, unicode.Inherited, unicode.Cyrillic, unicode.Hebrew, unicode.Arabic, unicode.Syriac)
+}
+
 // foldText removes the differences of letter case, accents and Unicode composition.
 func foldText(text string) string {
-	return strings.Map(func(character rune) rune {
-		if character > unicode.MaxASCII && unicode.Is(unicode.Mn, character) {
+	return baseLetters.Replace(strings.Map(func(character rune) rune {
+		if isAccent(character) {
 			return -1
 		}
 		return unicode.ToLower(unicode.ToUpper(character)) // That also unites the two lower cases of sigma.
-	}, norm.NFKD.String(text))
+	}, norm.NFKD.String(text)))
 }
 
 // filterRows returns a new slice of the rows that contain every word, which foldText has produced.

@@ -26,14 +26,18 @@ const (
 
 type sessionID string
 
+// browserID is a random value that all tabs of a browser send at sign-in and sign-out. It can only end sessions.
+type browserID string
+
 // session is one sign-in. It uses no cookie, because a browser would also send that to every other port of the gateway's host.
 type session struct {
-	id     sessionID
-	token  string // The ID, a dot and a secret. It never appears in a URL.
-	usedAt time.Time
+	id      sessionID
+	token   string // The ID, a dot and a secret. It never appears in a URL.
+	browser browserID
+	usedAt  time.Time
 }
 
-// createTicket returns what lets a URL read one version of one document while the session lasts. A video or a PDF viewer can send no header.
+// createTicket returns what lets a URL read one version of one document while the session lasts. An image or a video can send no header.
 func (s *session) createTicket(name string, version client.Version) string {
 	digest := hmac.New(sha256.New, []byte(s.token))
 	fmt.Fprintf(digest, "%d/%s", version, name)
@@ -53,16 +57,20 @@ func (t *sessionTable) serveSignIn(response http.ResponseWriter, request *http.R
 		http.Error(response, "the access key or the secret key is incorrect", http.StatusUnauthorized)
 		return
 	}
-	webpage.WriteJSON(response, map[string]string{"token": t.createSession().token})
+	webpage.WriteJSON(response, map[string]string{"token": t.createSession(getBrowserID(request)).token})
+}
+
+func getBrowserID(request *http.Request) browserID {
+	return browserID(request.PostFormValue("browser_id"))
 }
 
 func isEqualSecret(actual, expected string) bool {
 	return expected != "" && subtle.ConstantTimeCompare([]byte(actual), []byte(expected)) == 1
 }
 
-func (t *sessionTable) createSession() *session {
+func (t *sessionTable) createSession(browser browserID) *session {
 	id := rand.Text()
-	created := &session{id: sessionID(id), token: id + "." + rand.Text(), usedAt: time.Now()}
+	created := &session{id: sessionID(id), token: id + "." + rand.Text(), browser: browser, usedAt: time.Now()}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.sessions) >= maxSessionCount {
@@ -104,9 +112,14 @@ func (t *sessionTable) requireSession(next sessionHandler) http.HandlerFunc {
 	}
 }
 
-func (t *sessionTable) serveSignOut(response http.ResponseWriter, _ *http.Request, ended *session) {
+// serveSignOut requires no session: the tab's own may have ended while another tab's, open or closed, has not.
+func (t *sessionTable) serveSignOut(response http.ResponseWriter, request *http.Request) {
+	request.Body = http.MaxBytesReader(response, request.Body, maxSignInSize)
+	token, browser := webpage.GetToken(request), getBrowserID(request)
 	t.mutex.Lock()
-	delete(t.sessions, ended.id)
+	maps.DeleteFunc(t.sessions, func(_ sessionID, s *session) bool {
+		return isEqualSecret(token, s.token) || isEqualSecret(string(browser), string(s.browser))
+	})
 	t.mutex.Unlock()
 	webpage.WriteJSON(response, struct{}{})
 }

@@ -45,16 +45,6 @@ func ProtectPage(next http.Handler) http.HandlerFunc {
 	}
 }
 
-// GetDocumentPolicy returns the Content-Security-Policy under which a stored document, whatever its type, runs no script and contacts no other site.
-// Some browsers show no PDF in a sandbox, and their viewers run apart from the page's origin.
-func GetDocumentPolicy(mediaType string) string {
-	const policy = "default-src 'none'; img-src 'self' data:; media-src 'self'; style-src 'unsafe-inline'; base-uri 'none'; form-action 'none'; frame-ancestors 'self'"
-	if mediaType == "application/pdf" {
-		return policy + "; object-src 'self'"
-	}
-	return policy + "; sandbox allow-same-origin allow-downloads"
-}
-
 // RequireLoopbackHost refuses a site whose DNS name has been pointed at loopback. It accepts any port, because a tunnel changes that.
 func RequireLoopbackHost(next http.Handler) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {

@@ -2,11 +2,9 @@
 package browser
 
 import (
-	"bytes"
 	"context"
 	"flag"
 	"fmt"
-	"image/png"
 	"os"
 	"path/filepath"
 	"testing"
@@ -126,33 +124,6 @@ func (p *Page) WaitForExpression(expression string) {
 func (p *Page) WaitForText(selector, expected string) {
 	p.t.Helper()
 	p.WaitForExpression(fmt.Sprintf("document.querySelector(%q)?.textContent.includes(%q)", selector, expected))
-}
-
-// WaitForColor waits until a screenshot has at least 1,000 pixels of about that color. It sees what no script can, such as a PDF.
-func (p *Page) WaitForColor(description string, red, green, blue int) {
-	p.t.Helper()
-	const minPixelCount, tolerance = 1000, 40
-	isNear := func(actual uint32, expected int) bool {
-		return max(int(actual>>8)-expected, expected-int(actual>>8)) <= tolerance
-	}
-	testcluster.WaitUntil(p.t, "the page shows "+description, func(context.Context) error {
-		encoded, err := chromedp.Run(p.ctx, chromedp.CaptureScreenshot())
-		if err != nil {
-			return err
-		}
-		screenshot, pixelCount := testassert.RequireValue(png.Decode(bytes.NewReader(encoded))), 0
-		for y := range screenshot.Bounds().Dy() {
-			for x := range screenshot.Bounds().Dx() {
-				if r, g, b, _ := screenshot.At(x, y).RGBA(); isNear(r, red) && isNear(g, green) && isNear(b, blue) {
-					pixelCount++
-				}
-			}
-		}
-		if pixelCount < minPixelCount {
-			return fmt.Errorf("%d pixels have the color, expected at least %d", pixelCount, minPixelCount)
-		}
-		return nil
-	})
 }
 
 // SubmitForm fills the first input of a form, and clicks its first button.

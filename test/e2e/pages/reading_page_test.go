@@ -118,8 +118,7 @@ func TestReaderBrowsesSearchesAndViews(t *testing.T) {
 	page.SaveScreenshot("reading-search")
 	page.PressByKeyboard("#rows a")
 	page.WaitForText("#attributes", "Zoë Müller")
-	page.WaitForColor("the green half of the PDF", 0, 255, 0)
-	page.SaveScreenshot("reading-pdf")
+	page.WaitForText("#viewer", "no preview")
 	harness.ReadResponse(http.Get(browser.Evaluate[string](page, `document.querySelector("#download").href`))).ExpectBody(t, minimalPDF) //nolint:bodyclose // ReadResponse closes it.
 
 	page.UsePhoneViewport()
@@ -176,35 +175,24 @@ func TestDocumentsAndNamesStayTextAndAnIncompleteListingSaysSo(t *testing.T) {
 	t.Parallel()
 	harness.FindTool(t, "chromium")
 	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true, Weight: browser.Weight})
-	const script = `<script>document.documentElement.setAttribute("ran", "")</script>`
 	const markup = `<img src=x onerror="document.documentElement.setAttribute('ran','')">`
-	putDocument(t, cluster, "box/page.html", "<p>marker"+script,
-		client.PutOptions{ContentType: "text/html", Metadata: map[string]string{":Content-Security-Policy": "default-src * 'unsafe-inline'"}})
-	putDocument(t, cluster, "box/drawing.svg", `<svg xmlns="http://www.w3.org/2000/svg"><text y="20">marker</text>`+script+"</svg>", client.PutOptions{ContentType: "image/svg+xml"})
+	putDocument(t, cluster, "box/page.html", markup, client.PutOptions{ContentType: "text/html"})
 	putDocument(t, cluster, "box/"+markup+"\u202efdp.exe", "x", client.PutOptions{ContentType: markup, Metadata: map[string]string{markup: markup}})
 	gateway := harness.StartGateway(t, cluster.GetClientProfilePath())
 	page := openReadingPage(t, gateway)
 	const isInert = `!document.documentElement.hasAttribute("ran")`
 
 	visitRoute(page, "directory", "box/")
-	waitForRows(page, markup+`\u202efdp.exe`, "drawing.svg", "page.html")
+	waitForRows(page, markup+`\u202efdp.exe`, "page.html")
 	page.PressByKeyboard("#rows li:first-child a")
 	page.WaitForText("#attributes", markup+markup)
 	page.WaitForExpression(isInert + ` && !document.querySelector("main img")`)
-	for _, name := range []string{"box/page.html", "box/drawing.svg"} {
-		visitRoute(page, "document", name)
-		page.WaitForExpression(`document.querySelector("#viewer > [src]")`)
-		for _, address := range []string{browser.Evaluate[string](page, `document.querySelector("#viewer > [src]").src`), presignDownload(t, gateway, name)} {
-			tab := page.OpenTab(address)
-			if !browser.Evaluate[bool](tab, isInert+` && document.documentElement.textContent.includes("marker")`) {
-				t.Errorf("%s has run its script, or was not shown", address)
-			}
-			tab.CloseTab()
-		}
-	}
+	visitRoute(page, "document", "box/page.html")
+	page.WaitForText("#viewer", markup)
+	page.WaitForExpression(isInert + ` && !document.querySelector("main img")`)
 
 	visitRoute(page, "directory", "box/")
-	page.WaitForText("#status", "3 entries.")
+	page.WaitForText("#status", "2 entries.")
 	harness.KillEachPeer(cluster.GetWitnesses(cluster.Client.GetGroup("box/page.html")))
 	page.PressByKeyboard("#refresh")
 	page.WaitForText("#status", "others may be missing")

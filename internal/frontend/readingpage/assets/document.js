@@ -8,25 +8,49 @@ import { showStatus } from "./status.js";
 // This exceeds the gateway's own timeout, whose error names the cause.
 const timeoutMilliseconds = 120000;
 
-// A failed element does not tell why, so explainFailure asks for the first byte.
-async function explainFailure(url, signal) {
-  const response = await fetch(url, { headers: { Range: "bytes=0-0" } }).catch(() => null);
-  const cause = !response ? "the gateway does not answer" : response.ok ? "the read broke off, or the browser does not know this format" : await response.text();
-  if (!signal.aborted) showStatus("critical", `The document cannot be shown: ${cause.trim()}.`);
+// findRefusal asks for the first byte, because a failed element or download does not tell why. It returns "" if the gateway sends that.
+async function findRefusal(url) {
+  const readRefusal = async (response) => (response.ok ? "" : (await response.text()).trim());
+  return fetch(url, { headers: { Range: "bytes=0-0" } }).then(readRefusal).catch(() => "the gateway does not answer");
 }
 
-function createViewer(name, { viewer, url }, signal) {
-  const onerror = () => explainFailure(url, signal);
+async function explainFailure(url, signal) {
+  if (signal.aborted) return;
+  const showCause = (cause) => signal.aborted || showStatus("critical", `The document cannot be shown: ${cause}.`);
+  showCause("the read broke off, or the browser does not know this format");
+  const refusal = await findRefusal(url);
+  if (refusal) showCause(refusal);
+}
+
+async function checkDownload(url, signal) {
+  const refusal = await findRefusal(url);
+  if (refusal && !signal.aborted) showStatus("critical", `The document cannot be downloaded: ${refusal}.`);
+}
+
+// loadText rejects a body that is shorter than its Content-Length. Unlike fetch, XMLHttpRequest decodes by the charset and the byte order mark.
+function loadText(url, signal) {
+  return new Promise((resolve, reject) => {
+    const request = new XMLHttpRequest();
+    request.onloadend = () => (request.status === 200 ? resolve(request.responseText) : reject(new Error(`the status is ${request.status}`)));
+    signal.addEventListener("abort", () => request.abort());
+    request.open("GET", url);
+    request.send();
+  });
+}
+
+const loadImage = (url, alt) => new Promise((resolve, onerror) => createElement("img", { src: url, alt, onload: ({ target }) => resolve(target), onerror }));
+
+// createViewer returns a text or an image only when it is whole.
+async function createViewer(name, { viewer, url }, signal) {
   switch (viewer) {
-    case "pdf":
     case "text":
-      return createElement("iframe", { src: url, title: name });
+      return createElement("pre", { dir: "auto" }, await loadText(url, signal));
     case "image":
-      return createElement("img", { src: url, alt: name, onerror });
+      return loadImage(url, name);
     case "video":
     case "audio":
       // With "metadata", Chromium drops its connection after about each megabyte of a seek, and every new one reads ahead.
-      return createElement(viewer, { src: url, controls: true, preload: "auto", onerror });
+      return createElement(viewer, { src: url, controls: true, preload: "auto", onerror: () => explainFailure(url, signal) });
     default:
       return createElement("p", { className: "muted" }, "There is no preview for this document.");
   }
@@ -44,11 +68,14 @@ export async function showDocument(name, signal) {
   getElement("attributes").replaceChildren(
     ...attributes.flatMap(([key, value]) => [createElement("dt", {}, createText(key)), createElement("dd", {}, createText(value))]));
   getElement("download").href = `${description.url}&download`;
+  getElement("download").onclick = () => checkDownload(description.url, signal);
   getElement("document").hidden = false;
   if (description.damage) {
     showStatus("critical", `Unreadable. ${formatSentence(description.damage)}`);
     return;
   }
+  const viewer = await createViewer(name, description, signal).catch(() => explainFailure(description.url, signal));
+  if (!viewer || signal.aborted) return;
   showStatus("", "");
-  getElement("viewer").replaceChildren(createViewer(name, description, signal));
+  getElement("viewer").replaceChildren(viewer);
 }

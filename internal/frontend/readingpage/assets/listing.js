@@ -5,14 +5,6 @@ import { sendRequest } from "./shared/request.js";
 import { getToken } from "./shared/session.js";
 import { showStatus } from "./status.js";
 
-// The pages of one directory or search share a listing, which notBefore identifies.
-let current = {};
-
-const requestListing = (parameters) => sendRequest("listing", { parameters, token: getToken() });
-
-// prepareSearch starts the listing that a search will need, while the user types.
-export const prepareSearch = (directory) => requestListing({ prefix: directory, search: "" }).catch(() => {}); // The search reports any error.
-
 function createRow(row, directory) {
   const label = row.name.slice(directory.length) || row.name;
   if (row.is_directory) return createElement("li", {}, createLink({ directory: row.name }, label, "directory"));
@@ -35,8 +27,6 @@ function describePage(page, isSearch) {
       return ["", `${found}.`];
     case "partial":
       return ["warning", `Incomplete, still listing: ${found} so far.`];
-    case "outdated":
-      return ["warning", `Outdated, listing again: ${found} before.`];
     default:
       return ["critical", `Incomplete: ${found}, and others may be missing. Cause: ${page.error}.`];
   }
@@ -58,20 +48,13 @@ function renderPage(route, page) {
 }
 
 // showListing repeats its request until the listing has ended, or signal is aborted. The gateway delays each early reply.
-export async function showListing(route, signal, isRefresh) {
-  const key = JSON.stringify([route.directory, route.search]);
-  if (current.key !== key || route.page === undefined || isRefresh) current = { key };
+export async function showListing(route, signal) {
+  const parameters = { prefix: route.directory, page: route.page ?? 0, ...(route.search && { search: route.search }) };
   for (let isRunning = true; isRunning; ) {
-    const page = await requestListing({
-      prefix: route.directory,
-      page: route.page ?? 0,
-      ...(route.search && { search: route.search }),
-      ...(current.notBefore && { not_before: current.notBefore }),
-      ...(isRefresh && { refresh: "" }),
-    });
+    const page = await sendRequest("listing", { parameters, token: getToken() });
     if (signal.aborted) return;
-    current.notBefore = page.not_before;
+    parameters.not_before = page.not_before;
     renderPage(route, page);
-    isRunning = page.state === "partial" || page.state === "outdated";
+    isRunning = page.state === "partial";
   }
 }

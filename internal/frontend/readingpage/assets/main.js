@@ -1,6 +1,6 @@
 import { showDocument } from "./document.js";
 import { createBreadcrumbs, formatRoute, getRoute } from "./links.js";
-import { prepareSearch, showListing } from "./listing.js";
+import { showListing } from "./listing.js";
 import { getElement, setText } from "./shared/dom.js";
 import { formatSentence } from "./shared/format.js";
 import { RequestError, sendRequest, unauthorizedStatus } from "./shared/request.js";
@@ -19,7 +19,7 @@ function clearView() {
   getElement("download").removeAttribute("href");
 }
 
-async function showRoute(isRefresh = false) {
+async function showRoute() {
   navigation.abort();
   const { signal } = (navigation = new AbortController());
   const route = { directory: "", ...getRoute() };
@@ -34,13 +34,19 @@ async function showRoute(isRefresh = false) {
   if (!isSignedIn) return;
   if (document.activeElement === document.body || !document.activeElement.checkVisibility()) getElement("location").focus();
   try {
-    await (route.document === undefined ? showListing(route, signal, isRefresh) : showDocument(route.document, signal));
+    await (route.document === undefined ? showListing(route, signal) : showDocument(route.document, signal));
   } catch (error) {
     if (signal.aborted) return;
     clearView();
     showStatus("critical", describeError(error));
     if (error.status === unauthorizedStatus) endSession("Your session has ended.");
   }
+}
+
+// getBrowserID returns what the sessions of all tabs have in common, so that one sign-out ends them all.
+function getBrowserID() {
+  if (!localStorage.getItem("browser_id")) localStorage.setItem("browser_id", crypto.getRandomValues(new Uint32Array(4)).join("-"));
+  return localStorage.getItem("browser_id");
 }
 
 function beginSession(token) {
@@ -64,6 +70,7 @@ function signOut(message) {
 getElement("sign-in").addEventListener("submit", async (event) => {
   event.preventDefault();
   const body = new URLSearchParams([...new FormData(event.target)].map(([name, value]) => [name, value.trim()]));
+  body.set("browser_id", getBrowserID());
   try {
     beginSession((await sendRequest("sign-in", { method: "POST", body })).token);
   } catch (error) {
@@ -72,8 +79,9 @@ getElement("sign-in").addEventListener("submit", async (event) => {
 });
 
 getElement("sign-out").addEventListener("click", async () => {
-  const describeFailure = (error) => (error.status === unauthorizedStatus ? "" : "The gateway has not confirmed the sign-out, so links to documents may still work.");
-  const message = await sendRequest("sign-out", { method: "POST", token: getToken() }).then(() => "", describeFailure);
+  const body = new URLSearchParams({ browser_id: getBrowserID() });
+  const failure = "The gateway has not confirmed the sign-out, so links to documents may still work.";
+  const message = await sendRequest("sign-out", { method: "POST", token: getToken(), body }).then(() => "", () => failure);
   signOuts.postMessage(message);
   signOut(message);
 });
@@ -87,9 +95,10 @@ getElement("search").addEventListener("submit", (event) => {
   showRoute();
 });
 
-// The first character, and not the focus, starts the listing, because the Tab key also passes through the field.
-getElement("search-text").addEventListener("input", (event) => event.target.value.length === 1 && prepareSearch(getRoute().directory ?? ""));
-getElement("refresh").addEventListener("click", () => showRoute(true));
+getElement("refresh").addEventListener("click", () => showRoute());
 addEventListener("hashchange", () => showRoute());
+// A page in the browser's back-forward cache misses a sign-out, so it is stored empty, and asks the gateway again.
+addEventListener("pagehide", clearView);
+addEventListener("pageshow", (event) => event.persisted && showRoute());
 shareToken(beginSession);
 showRoute();
