@@ -130,6 +130,11 @@ func (c *Client) sealContents(ctx context.Context, object *sealedObject, attribu
 // sealChunks is a bodySealer for an object with an upload.
 func (c *Client) sealChunks(ctx context.Context, object *sealedObject, attributes *Attributes, plaintext io.Reader, options *PutOptions) (*sealing.Writer, error) {
 	hasher := c.keys.SelectByID(object.id).NewContentHasher()
+	if c.IsWriteOnly() {
+		if record, err := c.fetchRecord(ctx, object.target); err == nil && record.Damage == CodeOK {
+			return c.sealRepeatedDeposit(object, attributes, plaintext, hasher)
+		}
+	}
 	entries, err := object.upload.storeChunks(ctx, io.TeeReader(plaintext, hasher), options.OnSent)
 	object.contentDigest = hasher.Finish(attributes)
 	if attributes.Size > MaxDocumentSize {
@@ -139,6 +144,18 @@ func (c *Client) sealChunks(ctx context.Context, object *sealedObject, attribute
 		return nil, err
 	}
 	return object.upload.sealManifest(ctx, object, entries, attributes)
+}
+
+// sealRepeatedDeposit is sealChunks for a depositor whose document exists. The group denies that store, and compareDeposit then needs only the hashes.
+// The manifest lists one chunk that was never stored, so the group also refuses it if the document has been deleted meanwhile.
+func (c *Client) sealRepeatedDeposit(object *sealedObject, attributes *Attributes, plaintext io.Reader, hasher *sealing.ContentHasher) (*sealing.Writer, error) {
+	_, err := copyPooled(hasher, plaintext)
+	if object.contentDigest = hasher.Finish(attributes); err != nil {
+		return nil, newLocalError(err)
+	}
+	absent := sealing.ManifestEntry{Index: protocol.MaxChunkCount - 1}
+	attributes.Link, object.item.Chunks = protocol.ManifestLink{Upload: object.upload.command.Upload, ChunkCount: 1}, []protocol.ChunkIndex{absent.Index}
+	return c.keys.SelectByID(object.id).WriteManifest(&object.body, []sealing.ManifestEntry{absent})
 }
 
 // checkPreconditionEarly saves the upload of a document whose commit would fail. With a token, the existing version may be that of this write.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"custody/client"
+	"custody/internal/protocol"
 	"custody/test/e2e/harness"
 	"custody/test/testassert"
 	"custody/test/testcluster"
@@ -44,4 +45,30 @@ func TestUploadThatDoesNotFitLeavesNoChunk(t *testing.T) {
 	testassert.RequireCode(t, err, client.CodeNoReceiver)
 	harness.WaitForChunkCount(cluster, 0)
 	cluster.WaitForSingleCopies(0)
+}
+
+func TestDepositorSendsNoChunkOfADocumentThatExists(t *testing.T) {
+	t.Parallel()
+	const name = "reports/video"
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	harness.CreateCollection(t, cluster, "reports")
+	depositor := cluster.OpenClient(harness.InviteToCollections(t, cluster, protocol.RoleDepositor, "reports").Path, client.Options{})
+	writer := cluster.OpenClient(harness.InviteToCollections(t, cluster, protocol.RoleWriter, "reports").Path, client.Options{})
+	options := client.PutOptions{ExpectedSize: videoSize}
+	stored := testassert.RequireValue(depositor.Put(t.Context(), name, harness.NewSeededReader(1, chunkSize+1), options))
+	options.OnSent = func(byteCount int64) {
+		t.Errorf("the repetition has sent %d bytes of chunks, expected none", byteCount)
+	}
+	if repeated, err := depositor.Put(t.Context(), name, harness.NewSeededReader(1, chunkSize+1), options); err != nil || repeated.Version != stored.Version {
+		t.Errorf("the repetition has version %d and error %v, expected version %d", repeated.Version, err, stored.Version)
+	}
+	_, err := depositor.Put(t.Context(), name, harness.NewSeededReader(2, chunkSize+1), options)
+	testassert.RequireCode(t, err, client.CodeDenied)
+	expectContents(t, writer, name, client.GetOptions{}, harness.GenerateSeededBytes(1, chunkSize+1))
+
+	options.Finalize = func(*client.Attributes) error { return writer.Delete(t.Context(), name, client.DeleteOptions{}) }
+	_, err = depositor.Put(t.Context(), name, harness.NewSeededReader(1, chunkSize+1), options)
+	testassert.RequireCode(t, err, client.CodeSuperseded)
+	_, err = writer.StatRecord(t.Context(), name)
+	testassert.RequireCode(t, err, client.CodeNotFound)
 }
