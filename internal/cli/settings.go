@@ -37,7 +37,7 @@ func newSettingsCommand(app *application) *cobra.Command {
 		Short: "Change settings of the running archive; evacuation ignores a pause",
 		Args:  cobra.MinimumNArgs(1),
 	}
-	isForced := setCommand.Flags().Bool("force", false, "set parity=off although documents may depend on it, which makes them unreadable while their holders are away")
+	isForced := setCommand.Flags().Bool("force", false, "set parity=off although documents may depend on it, which can make them unreadable while their holders are away")
 	app.setAdminAction(setCommand, defaultOrderTimeout, func(ctx context.Context, archive *admin.Admin, assignments []string) error {
 		var changes admin.Settings
 		for _, assignment := range assignments {

@@ -153,7 +153,7 @@ func (d *deriver) replaceJobs(jobs []repairplan.Job) {
 }
 
 func (d *deriver) startDerivations() {
-	if len(d.jobs) == 0 || !d.runsParity() {
+	if len(d.jobs) == 0 || !d.runsRebuilds() {
 		return
 	}
 	now := d.reactor.GetNow()

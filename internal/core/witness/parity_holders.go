@@ -141,9 +141,9 @@ func (a *absenceDetector) getPingInterval(state *holderState) time.Duration {
 }
 
 func (a *absenceDetector) handleTick() {
-	if !a.runsParity() {
+	if !a.runsRebuilds() {
 		a.holders, a.hasReviewed = nil, false
-		if a.table.Orders.GetSettings().IsParityOff {
+		if a.isParityOff() && a.getStripes().GetStripeCount() == 0 {
 			a.clearMarks()
 		}
 	} else if now := a.reactor.GetNow(); now >= a.nextReviewAt {

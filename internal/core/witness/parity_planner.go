@@ -113,29 +113,36 @@ func newParityPlanner(shared leaderContext, deriver *deriver, verifier *copyVeri
 	return p
 }
 
-// allowsParity reports whether the settings and the state of the group permit stripes.
+func (c leaderContext) isParityOff() bool { return c.table.Orders.GetSettings().IsParityOff }
+
+// allowsParity reports whether the state of the group permits stripes.
 func (c leaderContext) allowsParity() bool {
 	state := c.leader.GetLedger()
-	return !c.table.Orders.GetSettings().IsParityOff && state.GetFormat() >= protocol.FormatVersioned && !state.GetRecovery().IsClosed()
+	return state.GetFormat() >= protocol.FormatVersioned && !state.GetRecovery().IsClosed()
+}
+
+// runsRebuilds reports whether the leader marks missing holders and rebuilds documents now. With parity off, it does until the last stripe is removed.
+func (c leaderContext) runsRebuilds() bool {
+	return c.allowsParity() && (!c.isParityOff() || c.getStripes().GetStripeCount() > 0) && c.leader.IsCurrent() && c.leader.HasAppliedEarlierTerms()
 }
 
 // runsParity reports whether the leader maintains stripes now.
-func (c leaderContext) runsParity() bool {
-	return c.allowsParity() && c.leader.IsCurrent() && c.leader.HasAppliedEarlierTerms()
-}
+func (c leaderContext) runsParity() bool { return c.runsRebuilds() && !c.isParityOff() }
+
+func (p *parityPlanner) canCreateStripes() bool { return !p.isParityOff() && p.hasEnoughHolders() }
 
 func (p *parityPlanner) handleTick() {
 	now := p.reactor.GetNow()
-	if !p.table.Orders.GetSettings().IsParityOff {
+	if !p.isParityOff() {
 		p.lastEnabledAt = now
 	} else if now-p.lastEnabledAt >= p.getPacedEpoch() {
 		// A leader that has just returned from an absence may lack the order that has turned parity on again.
-		p.removeAllStripes()
+		p.removeUnneededStripes()
 	}
-	if !p.allowsParity() || !p.hasEnoughHolders() {
+	if !p.allowsParity() || !p.canCreateStripes() {
 		p.backlogEnd = p.leader.GetLedger().GetApplied()
 	}
-	if !p.runsParity() {
+	if !p.runsRebuilds() {
 		p.isPlanPending, p.deriver.jobs, p.dueEnd = true, nil, p.leader.GetLedger().GetApplied()
 		return
 	}
@@ -147,7 +154,7 @@ func (p *parityPlanner) handleTick() {
 }
 
 func (p *parityPlanner) isPlanOutdated() bool {
-	return p.isPlanPending || p.plannedRevision != p.getStripes().GetRevision() || p.deriver.hasDueRetry() || p.mayCreateStripes != p.hasEnoughHolders()
+	return p.isPlanPending || p.plannedRevision != p.getStripes().GetRevision() || p.deriver.hasDueRetry() || p.mayCreateStripes != p.canCreateStripes()
 }
 
 func (p *parityPlanner) startPeriodicWork() {
@@ -195,7 +202,7 @@ func (p *parityPlanner) expeditePlan() {
 }
 
 func (p *parityPlanner) planWork() {
-	if !p.runsParity() {
+	if !p.runsRebuilds() {
 		return
 	}
 	now, table := p.reactor.GetNow(), p.getStripes()
@@ -211,7 +218,7 @@ func (p *parityPlanner) planWork() {
 		return now-write.refusedAt >= max(compactionEpochCount*p.getPacedEpoch(), protocol.GracePeriod)
 	})
 	maps.DeleteFunc(p.wrong, func(id protocol.StripeID, _ bool) bool { return table.FindStripe(id) == nil })
-	group := repairplan.Group{MayCreateStripes: p.hasEnoughHolders(), CompactsStripes: p.isCompacting, Stripes: p.listStripes(p.isCompacting)}
+	group := repairplan.Group{MayCreateStripes: p.canCreateStripes(), CompactsStripes: p.isCompacting, Stripes: p.listStripes(p.isCompacting)}
 	p.plannedRevision, p.plannedAt, p.plannedCount = table.GetRevision(), now, table.GetStripeCount()+table.GetUnstripedCount()
 	p.mayCreateStripes = group.MayCreateStripes
 	if group.MayCreateStripes {
@@ -220,6 +227,9 @@ func (p *parityPlanner) planWork() {
 	plan := repairplan.PlanWork(group)
 	if p.isCompacting && !plan.IsRestriping {
 		p.isCompacting, p.compactedRevision = false, table.GetRevision()
+	}
+	if p.isParityOff() {
+		plan.Jobs = slices.DeleteFunc(plan.Jobs, func(job repairplan.Job) bool { return len(job.Documents) == 0 })
 	}
 	p.removeParity(plan)
 	p.deriver.replaceJobs(plan.Jobs)
@@ -372,13 +382,25 @@ func (p *parityPlanner) removeParity(plan repairplan.Plan) {
 	p.proposeRemoval(command)
 }
 
-func (p *parityPlanner) removeAllStripes() {
+// isStripeNeeded reports whether a member is unavailable, and may yet be decoded. The mark of a retired holder follows its order by up to one review.
+func (p *parityPlanner) isStripeNeeded(stripe *stripes.Stripe) bool {
+	isNeeded := stripe.AvailableMembers != stripe.Members
+	for slot := range stripe.Members.IterateSlots() {
+		isNeeded = isNeeded || p.table.Peers.IsRetired(p.describeDocument(p.getStripes().GetMember(stripe, slot)).Holder)
+	}
+	return isNeeded && !p.getStripes().GetGuard().IsLost(stripe)
+}
+
+// removeUnneededStripes carries out parity=off. A needed stripe stays until its members have returned or are rebuilt.
+func (p *parityPlanner) removeUnneededStripes() {
 	command := &protocol.RemoveParity{IsParityOff: true}
 	for stripe := range p.getStripes().IterateStripes(0) {
 		if len(command.Stripes) == maxRemovedStripeCount {
 			break
 		}
-		command.Stripes = append(command.Stripes, stripe.ID)
+		if !p.isStripeNeeded(stripe) {
+			command.Stripes = append(command.Stripes, stripe.ID)
+		}
 	}
 	p.proposeRemoval(command)
 }

@@ -37,9 +37,10 @@ func (a *Admin) RevokeAbsentPeers(ctx context.Context, duration time.Duration, i
 	if err != nil {
 		return nil, err
 	}
-	// A holder keeps its record, so that the list of peers shows where its objects were lost.
+	// A peer whose disk may have copies keeps its record. The groups count its former copies only while it has one.
+	mayHaveCopies := func(id protocol.PeerID) bool { return sweep.totals.IsPartial || sweep.loads[id].getDiskCopyCount() > 0 }
 	for _, removesRecords := range []bool{true, false} {
-		selected := slices.DeleteFunc(slices.Clone(ids), func(id protocol.PeerID) bool { return removesRecords == (sweep.loads[id].objectCount > 0) })
+		selected := slices.DeleteFunc(slices.Clone(ids), func(id protocol.PeerID) bool { return removesRecords == mayHaveCopies(id) })
 		if err := a.publishInBatches(ctx, protocol.Order{Kind: protocol.OrderRevoke, Peers: selected, RemovesRecords: removesRecords}); err != nil {
 			return nil, err
 		}

@@ -144,8 +144,9 @@ func (a *Admin) findHeldCopies(
 		getHeldCopies(load.Holder).RebuiltCopyCount = load.RebuiltCount
 	}
 	var current, kept []RecordedCopy
+	usesParity := a.usesParity() // Otherwise a remaining stripe may end before the revocation.
 	switch {
-	case detail == PreviewCounts && group != markerGroup && status.Chunks.Count == 0: // The loads include markers and chunks, so then only the records tell.
+	case detail == PreviewCounts && (usesParity || status.Parity.StripeCount == 0) && group != markerGroup && status.Chunks.Count == 0: // The loads include markers and chunks, so then only the records tell.
 		for _, load := range loads {
 			held := getHeldCopies(load.Holder)
 			held.DocumentCount, held.DecodableCount = load.UndecodableCount, load.ObjectCount-load.UndecodableCount
@@ -171,7 +172,7 @@ func (a *Admin) findHeldCopies(
 	isMarker := func(recorded RecordedCopy) bool { return sealing.IsBucketMarker(recorded.ref.Object) }
 	for _, recorded := range slices.DeleteFunc(current, isMarker) {
 		held := getHeldCopies(recorded.Holder)
-		if recorded.isDecodable {
+		if recorded.isDecodable && usesParity {
 			held.DecodableCount++
 		} else {
 			held.DocumentCount, held.Documents = held.DocumentCount+1, append(held.Documents, recorded)

@@ -1,0 +1,47 @@
+package operator
+
+import (
+	"slices"
+	"testing"
+
+	"custody/internal/operator/admin"
+	"custody/internal/protocol"
+	"custody/test/e2e/harness"
+	"custody/test/testcluster"
+)
+
+// startWithFormerHolder stores papers/a, kills its holder, and returns that peer once the document is rebuilt elsewhere.
+func startWithFormerHolder(t *testing.T) (*testcluster.Cluster, *testcluster.Peer) {
+	cluster := testcluster.Start(t, testcluster.Options{Parity: true, PeerCount: 12, GroupCount: 1, PausesRotation: true})
+	harness.StoreProtectedDocuments(t, cluster, testcluster.Documents{"papers/a": harness.GenerateSeededBytes(1, 1000)})
+	holder := cluster.GetHolder("papers/a")
+	holder.Kill()
+	cluster.RunCommand("settings", "set", "rebuild_after=1s").ExpectExitCode(0)
+	cluster.WaitForSurvey("the document is rebuilt", func(survey *admin.Survey) bool { return survey.Status.RebuiltCount == 1 })
+	harness.WaitForListedPeer(cluster, holder, "the absent peer has only a former copy", func(row admin.Peer) bool {
+		return row.State == admin.StateAbsent && row.ObjectCount == 0 && row.RebuiltCopyCount == 1
+	})
+	return cluster, holder
+}
+
+func TestRevokeAbsentForKeepsTheRecordOfAFormerHolder(t *testing.T) {
+	t.Parallel()
+	cluster, former := startWithFormerHolder(t)
+	harness.ExpectOutputText(t, cluster.RunCommand("revoke", "--absent-for", "1ms", "--force").ExpectExitCode(0).Stdout, former.ID.String())
+	harness.WaitForListedPeer(cluster, former, "the revoked peer has its former copy", func(row admin.Peer) bool {
+		return row.State == admin.StateRevoked && row.RebuiltCopyCount == 1
+	})
+	if report := testcluster.ParseJSON[admin.AuditReport](cluster.RunCommand("audit", "--json")); !slices.Equal(report.UnsafePeers, []protocol.PeerID{former.ID}) {
+		t.Errorf("the audit is %+v, expected peer %s as unsafe", report, former.ID)
+	}
+}
+
+func TestRevocationPreviewPromisesNoRebuildOnceParityIsOff(t *testing.T) {
+	t.Parallel()
+	cluster := startWithOneStripe(t, testcluster.Options{PeerCount: 12}, 1000)
+	cluster.RunCommand("settings", "set", "parity=off").ExpectExitCode(0)
+	preview := harness.RunReportCommand[admin.RevocationPreview](t, cluster, 0, "revoke", "--dry-run", cluster.GetHolder("papers/a").ID.String())
+	if preview.DocumentCount != 1 || preview.DecodableCount != 0 {
+		t.Errorf("the preview is %+v, expected that the document is given up", preview)
+	}
+}
