@@ -2,6 +2,7 @@ package transport
 
 import (
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -62,5 +63,36 @@ func TestClosedStreamCountsNoBufferedBytesAsDelivered(t *testing.T) {
 	stream.Close()
 	if actual := pacer.GetDelivery().ByteCount; actual < expected || actual > 2*size {
 		t.Errorf("%d bytes count as delivered after Close, expected %d to %d", actual, expected, 2*size)
+	}
+}
+
+// The receiver never reads, and its small window stands for a slow link.
+func TestSmallStreamWithoutARateCountsNoBufferedBytesAsSent(t *testing.T) {
+	t.Parallel()
+	const size = 60_000
+	archive := newTestArchive(t)
+	archive.createEndpoint(1, protocol.RolePeer, Options{}).startServing(func(*Stream, protocol.Message) { <-t.Context().Done() })
+	stream := testassert.RequireValue(archive.createClient(Options{}).OpenStream(t.Context(), 1))
+	defer stream.Close()
+	testassert.RequireNoError(t, stream.WriteMessage(&protocol.ReadRequest{}))
+	// Unpaced writes fill the window, until the kernel keeps bytes back.
+	for info := (unix.TCPInfo{}); info.Notsent_bytes == 0 || info.Unacked > 0; info, _ = stream.connection.socket.getTCPInfo() {
+		if info.Notsent_bytes == 0 {
+			testassert.RequireValue(stream.Write(make([]byte, 4096)))
+			testassert.RequireNoError(t, stream.Flush())
+		}
+	}
+	var pacer Pacer
+	stream.SetPacer(&pacer)
+	testassert.RequireValue(stream.Write(make([]byte, size)))
+	drained := make(chan error, 1)
+	go func() { drained <- stream.DrainShapedOutput() }() // It blocks until Close.
+	select {
+	case err := <-drained:
+		t.Errorf("DrainShapedOutput has returned %v, expected it to wait for the unsent bytes", err)
+	case <-time.After(time.Second):
+	}
+	if count := pacer.GetDelivery().ByteCount; count >= size {
+		t.Errorf("%d bytes count as delivered, expected fewer than %d", count, size)
 	}
 }
