@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -51,5 +52,38 @@ func TestHolderWithoutALinkToTheLeaderWipesAnOverwrittenCopy(t *testing.T) {
 		c.cutLinksOf(holder, leader, followers[0])
 		c.assertResult(c.storeFirstObject(), resultOK)
 		c.waitForCondition(30*time.Second, "the overwritten copy is wiped", func() bool { return len(c.listIntactCopies(overwritten)) == 0 })
+	})
+}
+
+// One entry can release more copies than the list of unconfirmed wipes has, so that some holders get no ordinary notice.
+func TestHoldersOfDroppedWipesAreCountedAndNotifiedAtOnce(t *testing.T) {
+	t.Parallel()
+	const holderCount, displacingBatchCount = 120, 5
+	size := shape{peerCount: holderCount, groupCount: 1, witnessCount: 3, objectCount: holderCount + protocol.MaxBatchCount, clientCount: 1, epoch: time.Hour}
+	runOneSeed(t, size, func(c *cluster) {
+		storeObjects := func(objects []protocol.ObjectID) {
+			c.runOperations(1, func(cl *client, _ int, done func()) { cl.storeObjects(objects, 100, false, done) })
+		}
+		c.setRotationPaused(true)
+		var overwritten []protocol.Label
+		for index, id := range c.objects[:holderCount] {
+			storeObjects(c.objects[index : index+1])
+			overwritten = append(overwritten, c.oracle.objects[id].record.Label)
+		}
+		// The holders answer no notice of the listed copies.
+		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+			notice, isNotice := message.(*protocol.Recheck)
+			return isNotice && len(notice.Copies) > 0
+		})
+		storeObjects(c.objects[:holderCount])
+		for range displacingBatchCount {
+			storeObjects(c.objects[holderCount:])
+		}
+		leader, _ := c.getRoles()
+		count := leader.node.Witness.GetLedger(0).GetStatus(&protocol.GetGroupStatus{}, 0, 0).UnconfirmedWipeCount
+		c.assertTrue(count > 4096, "%d wipes count as unconfirmed, expected more than the 4096 of the list", count)
+		c.waitForCondition(6*time.Second, "the overwritten copies are wiped", func() bool {
+			return !slices.ContainsFunc(overwritten, func(label protocol.Label) bool { return len(c.listIntactCopies(label)) > 0 })
+		})
 	})
 }

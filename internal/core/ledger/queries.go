@@ -143,7 +143,7 @@ func (l *Ledger) getCopyStatus(ref protocol.CopyRef, current *records.Object) pr
 func (l *Ledger) GetStatus(query *protocol.GetGroupStatus, now protocol.Timestamp, maxHoldDuration time.Duration) *protocol.GroupStatus {
 	status := l.records.Summarize(query.IncludeHolders, now, maxHoldDuration)
 	status.Time, status.Format, status.HandoffCount, status.HandoffByteCount = now, l.format, l.handoffCount, l.handoffByteCount
-	status.PendingTransferCount, status.UnconfirmedWipeCount = int64(len(l.transfers.ListTransfers())), int64(len(l.wipes.unconfirmed))
+	status.PendingTransferCount, status.UnconfirmedWipeCount = int64(len(l.transfers.ListTransfers())), l.wipes.countWipes()
 	status.Recovering, status.KeepsVersions = l.recovery.IsRunning(), l.recovery.HasQuarantine()
 	status.LacksSourceReplica = l.recovery.LacksSourceReplica()
 	status.Parity.AwaitingConsentCount = l.stripes.CountDecodableUnrecovered()

@@ -20,27 +20,39 @@ type wipeList struct {
 type DroppedWipe struct {
 	Position protocol.Position
 	Time     protocol.Timestamp
+	// CopyCount counts the dropped copies that are not parity, since this replica has last deleted the element.
+	CopyCount int64
 }
 
 // addWipe takes the position and the time of the current entry in now.
 func (w *wipeList) addWipe(wipe protocol.UnconfirmedWipe, now DroppedWipe) {
 	// Parity reveals nothing, and is replaced in bulk, so it must not displace the documents.
 	if wipe.Copy.Object.IsParity() {
-		w.dropWipe(wipe.Holder, now)
+		w.dropWipe(wipe.Holder, now, 0)
 		return
 	}
 	if len(w.unconfirmed) == maxUnconfirmedWipeCount {
-		w.dropWipe(w.unconfirmed[0].Holder, now)
+		w.dropWipe(w.unconfirmed[0].Holder, now, 1)
 		w.unconfirmed = w.unconfirmed[1:]
 	}
 	w.unconfirmed = append(w.unconfirmed, wipe)
 }
 
-func (w *wipeList) dropWipe(holder protocol.PeerID, now DroppedWipe) {
+func (w *wipeList) dropWipe(holder protocol.PeerID, now DroppedWipe, copyCount int64) {
 	if w.dropped == nil {
 		w.dropped = map[protocol.PeerID]DroppedWipe{}
 	}
+	now.CopyCount = w.dropped[holder].CopyCount + copyCount
 	w.dropped[holder] = now
+}
+
+// countWipes includes the dropped copies whose holders have not answered a notice.
+func (w *wipeList) countWipes() int64 {
+	count := int64(len(w.unconfirmed))
+	for _, wipe := range w.dropped {
+		count += wipe.CopyCount
+	}
+	return count
 }
 
 func (w *wipeList) removeWipes(copies []protocol.CopyRef) {
@@ -54,7 +66,7 @@ func (w *wipeList) removeWipes(copies []protocol.CopyRef) {
 // releaseCopy cancels the pending transfer of a copy that is about to be replaced or deleted, and lists it for wiping.
 func (l *Ledger) releaseCopy(target *records.Object) {
 	l.transfers.CancelHandoff(target)
-	l.wipes.addWipe(protocol.UnconfirmedWipe{Holder: l.records.GetHolder(target), Copy: target.Label.GetRef()}, DroppedWipe{l.applied, l.entryTime})
+	l.wipes.addWipe(protocol.UnconfirmedWipe{Holder: l.records.GetHolder(target), Copy: target.Label.GetRef()}, DroppedWipe{Position: l.applied, Time: l.entryTime})
 }
 
 // GetUnconfirmedWipes returns a slice that is valid until the next Apply.

@@ -20,6 +20,8 @@ const (
 	droppedWipeInterval       = 5 * time.Second
 	droppedWipeLifetime       = 15 * time.Minute
 	maxDroppedWipeNoticeCount = 16
+	// The delete of a large document drops wipes before their first notice. Each tick sends maxFirstWipeNoticeCount of those, divided by the slowdown.
+	maxFirstWipeNoticeCount = 256
 	// Every forwardedNoticeInterval, one follower notifies at most maxForwardedNoticeCount holders that did not answer the leader.
 	forwardedNoticeInterval = 10 * time.Second
 	maxForwardedNoticeCount = 16
@@ -40,6 +42,7 @@ type supervisor struct {
 	lastProbeTimes  map[protocol.TransferID]reactor.Instant
 
 	nextDroppedWipeTime reactor.Instant
+	notifiedDropCounts  map[protocol.PeerID]int64 // DroppedWipe.CopyCount at the last notice, until the holder answers.
 
 	nextFormerHolderTime   reactor.Instant
 	formerHolderCheckCount int
@@ -56,6 +59,7 @@ func (s *supervisor) superviseHolders() {
 	}
 	s.sendWipeNotices()
 	s.sendDroppedWipeNotices()
+	s.sendFirstWipeNotices()
 	s.forwardWipeNotices()
 	s.checkFormerHolders()
 	s.probeTransfers()
@@ -109,14 +113,40 @@ func (s *supervisor) sendDroppedWipeNotices() {
 	holders := slices.Sorted(maps.Keys(dropped))
 	s.reactor.Random.Shuffle(len(holders), func(left, right int) { holders[left], holders[right] = holders[right], holders[left] })
 	for _, holder := range holders[:min(len(holders), maxDroppedWipeNoticeCount)] {
-		notified := dropped[holder]
-		reactor.Call(s.reactor, holder, &protocol.Recheck{Group: s.group, ChecksAll: true}, droppedWipeInterval, func(_ *protocol.Done, err error) {
-			s.recordNoticeResult(holder, err)
-			if err == nil && dropped[holder] == notified {
-				delete(dropped, holder)
-			}
-		})
+		s.sendDroppedWipeNotice(holder)
 	}
+}
+
+// sendFirstWipeNotices covers the holders whose dropped copies have had no notice from this leader.
+func (s *supervisor) sendFirstWipeNotices() {
+	dropped := s.leader.GetLedger().GetDroppedWipes()
+	maps.DeleteFunc(s.notifiedDropCounts, func(holder protocol.PeerID, _ int64) bool { return dropped[holder].CopyCount == 0 })
+	var holders []protocol.PeerID
+	for holder, wipe := range dropped {
+		if wipe.CopyCount > s.notifiedDropCounts[holder] && !s.table.Peers.IsAbsent(holder) {
+			holders = append(holders, holder)
+		}
+	}
+	slices.Sort(holders)
+	for _, holder := range holders[:min(len(holders), s.reactor.ScaleConcurrency(maxFirstWipeNoticeCount))] {
+		s.sendDroppedWipeNotice(holder)
+	}
+}
+
+func (s *supervisor) sendDroppedWipeNotice(holder protocol.PeerID) {
+	dropped := s.leader.GetLedger().GetDroppedWipes()
+	notified := dropped[holder]
+	if s.notifiedDropCounts == nil {
+		s.notifiedDropCounts = map[protocol.PeerID]int64{}
+	}
+	s.notifiedDropCounts[holder] = notified.CopyCount
+	reactor.Call(s.reactor, holder, &protocol.Recheck{Group: s.group, ChecksAll: true}, droppedWipeInterval, func(_ *protocol.Done, err error) {
+		s.recordNoticeResult(holder, err)
+		if err == nil && dropped[holder] == notified {
+			delete(dropped, holder)
+			delete(s.notifiedDropCounts, holder)
+		}
+	})
 }
 
 func (c leaderContext) getOwnCaller() protocol.Caller {
