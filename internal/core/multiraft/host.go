@@ -51,6 +51,7 @@ type Host struct {
 	sentRounds   []*idleRound // Unanswered, oldest first.
 	monitorStore *monitorStore
 	removalPolls removalPollQueue
+	listedPolls  *reactor.CallQueue // Nil before the first round. See enqueueRound.
 	isStopping   bool
 
 	beginLeadership    func(*Leader) LeaderObserver

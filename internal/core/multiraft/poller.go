@@ -21,6 +21,10 @@ const (
 	MonitorCandidateCount = 8
 	// polledCandidateCount of them are asked in every restart check. It exceeds protocol.MonitorCount, because the leader's directory may have differed.
 	polledCandidateCount = 5
+	// After a reboot each of a peer's hundreds of replicas asks up to 12 peers. Together those polls would fill a slow uplink, so that
+	// none ended in time. maxRoundCount run at a time, and one that waits for a silent peer counts only for roundSlotTimeout.
+	maxRoundCount    = 16
+	roundSlotTimeout = 500 * time.Millisecond
 )
 
 // poller sends the PollReplica calls of one replica, and passes their answers to package restart. One round runs at a time.
@@ -29,6 +33,7 @@ type poller struct {
 	reactor   *reactor.Reactor
 	timer     *reactor.Timer
 	round     *pollRound // Nil between two rounds.
+	isQueued  bool       // Its next round waits in Host.listedPolls.
 	createdAt reactor.Instant
 }
 
@@ -39,6 +44,7 @@ type pollRound struct {
 	// A round asks a voter again at most once after that voter's own poll, and once after an error.
 	repeated, retried []protocol.PeerID
 	pendingCount      int
+	releaseSlot       func()
 }
 
 func newPoller(replica *Replica) *poller {
@@ -52,7 +58,7 @@ func (p *poller) beginRestartCheck() { p.scheduleRound(0) }
 
 func (p *poller) mayStartRound() bool {
 	r := p.replica
-	return p.round == nil && !r.isDeleted && !r.isSuperseded && !r.host.isRevoked()
+	return p.round == nil && !p.isQueued && !r.isDeleted && !r.isSuperseded && !r.host.isRevoked()
 }
 
 func (p *poller) scheduleRound(delay time.Duration) {
@@ -61,9 +67,29 @@ func (p *poller) scheduleRound(delay time.Duration) {
 	}
 }
 
-func (p *poller) startRound() {
+// enqueueRound only delays a round, and never changes whom it asks or what it decides.
+func (p *poller) enqueueRound() {
+	h := p.replica.host
+	if h.listedPolls == nil {
+		h.listedPolls = p.reactor.NewCallQueue(maxRoundCount, roundSlotTimeout)
+	}
+	if !p.mayStartRound() {
+		return
+	}
+	p.isQueued = true
+	h.listedPolls.EnqueueCall(reactor.PriorityHigh, func(releaseSlot func()) {
+		if p.isQueued = false; p.mayStartRound() {
+			p.timer.Stop()
+			p.startRound(releaseSlot)
+		} else {
+			releaseSlot()
+		}
+	})
+}
+
+func (p *poller) startRound(releaseSlot func()) {
 	r := p.replica
-	round, gossiped := &pollRound{Poll: restart.NewPoll(r.getGroupConfig())}, r.host.table.Routes.GetGroupConfig(r.group)
+	round, gossiped := &pollRound{Poll: restart.NewPoll(r.getGroupConfig()), releaseSlot: releaseSlot}, r.host.table.Routes.GetGroupConfig(r.group)
 	p.round = round
 	round.MergeGroupConfig(gossiped)
 	p.askMembers(round, r.getGroupConfig())
@@ -182,6 +208,7 @@ func (p *poller) evaluateRound(round *pollRound) {
 		return
 	}
 	p.round = nil
+	round.releaseSlot()
 	p.reactor.Defer(r.host.removalPolls.startRounds)
 	switch decision.Action {
 	case restart.ActionDelete:

@@ -12,14 +12,14 @@ type removalPollQueue struct {
 	waiting, running []*poller
 }
 
-// admitRound starts the next round of a listed replica at once, and that of any other in its turn.
+// admitRound leaves the next round of a listed replica to Host.listedPolls, and starts that of any other in its turn.
 func (q *removalPollQueue) admitRound(p *poller) {
 	switch index := slices.Index(q.waiting, p); {
 	case p.replica.isListed():
 		if index >= 0 {
 			q.waiting = slices.Delete(q.waiting, index, index+1)
 		}
-		p.startRound()
+		p.enqueueRound()
 	case index < 0:
 		q.waiting = append(q.waiting, p)
 	}
@@ -35,7 +35,7 @@ func (q *removalPollQueue) startRounds() {
 		if next.mayStartRound() {
 			next.timer.Stop()
 			q.running = append(q.running, next)
-			next.startRound()
+			next.startRound(func() {})
 		}
 	}
 }

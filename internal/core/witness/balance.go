@@ -14,6 +14,8 @@ const (
 	slowMoveInterval = 5 * time.Second
 	// minReplicaGain is the smallest difference in replicas that a move evens out. One less would only swap the two peers' counts.
 	minReplicaGain = 2
+	// In one balanceInterval, surplusGain times a peer's surplus of groups try to move a replica from it. A leader's own never moves.
+	surplusGain = 2
 )
 
 // balanceReplicas begins to move the replica of one healthy follower, if a better peer exists for it.
@@ -29,7 +31,7 @@ func (r *repairer) balanceReplicas(voters voterSet) {
 		return record.Domain != "" && 2*r.countDomainMembers(record.Domain, protocol.Member{}) >= len(voters)
 	})
 	share := r.population.getReplicaShare(r.leader.GetGroupConfig())
-	overloaded := followers.filterVoters(func(voter voterFacts) bool { return r.table.Routes.GetReplicaCount(voter.Peer) > share })
+	overloaded := followers.filterVoters(func(voter voterFacts) bool { return r.drawSurplusReplica(voter.Peer, share) })
 	intermittent := followers.filterVoters(func(voter voterFacts) bool { return !r.getCandidateFacts(voter.Peer, voter.Member).hasLongUptime })
 	if r.moveFullestReplica(concentrated, sharedDomainPenalty/2, candidateLimits{}) || r.reactor.IsCongested() {
 		return // The other moves are not worth a snapshot in an overload.
@@ -37,6 +39,14 @@ func (r *repairer) balanceReplicas(voters voterSet) {
 	if !r.moveFullestReplica(overloaded, minReplicaGain, candidateLimits{}) {
 		r.moveFullestReplica(intermittent, minReplicaGain, candidateLimits{needsLongUptime: true})
 	}
+}
+
+// drawSurplusReplica reports whether this group should count its replica on peer as one beyond share. All groups of peer decide
+// from counts that lag their own moves. If each moved its replica, they would overshoot, and each wave would cause the next.
+func (r *repairer) drawSurplusReplica(peer protocol.PeerID, share int) bool {
+	count := r.table.Routes.GetReplicaCount(peer)
+	drawnCount := surplusGain * (count - share)
+	return drawnCount >= count || drawnCount > 0 && r.reactor.Random.IntN(count) < drawnCount
 }
 
 // moveSlowReplica reports whether it began to replace a follower with a slow uplink. Any faster peer may succeed it, if

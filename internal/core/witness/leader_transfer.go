@@ -49,7 +49,7 @@ func (r *repairer) transferToFastVoter() bool {
 	})
 }
 
-// transferToLongestLog chooses the voter that can take over soonest among those that isAllowed accepts.
+// transferToLongestLog chooses the voter that can take over soonest among those that isAllowed accepts. A wait for a slot counts as a request.
 func (r *repairer) transferToLongestLog(isAllowed func(protocol.Member) bool) bool {
 	var successor protocol.Member
 	for _, member := range r.leader.GetGroupConfig().Members {
@@ -57,7 +57,8 @@ func (r *repairer) transferToLongestLog(isAllowed func(protocol.Member) bool) bo
 			successor = member
 		}
 	}
-	return successor.Replica != 0 && r.transferLeadershipTo(successor)
+	isDue := successor.Replica != 0 && r.reactor.GetNow() >= r.nextTransferTime
+	return isDue && (!r.takeChangeSlot(reactor.PriorityHigh) || r.transferLeadershipTo(successor))
 }
 
 // transferLeadershipTo reports whether it asked successor to take over.

@@ -74,7 +74,7 @@ func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserv
 		events:        &eventFeed{leaderContext: shared},
 		supervisor:    &supervisor{leaderContext: shared},
 		notifier:      newNotifier(shared, s.restarts),
-		repairer:      newRepairer(shared, s.host, s.population, func() { s.replacementCount++ }),
+		repairer:      newRepairer(shared, s.host, s.population, s.changes, func() { s.replacementCount++ }),
 		raiser:        &formatRaiser{leaderContext: shared},
 		planner:       newParityPlanner(shared, deriver, checker.verifier, s.holder),
 		disperser:     &disperser{leaderContext: shared, unapplied: stripes.Moves{}},
@@ -124,6 +124,7 @@ func (l *leadership) HandleApplied(isConfigurationChange bool) {
 // HandleStepDown implements multiraft.LeaderObserver.
 func (l *leadership) HandleStepDown(err *protocol.Error) {
 	l.unregister()
+	l.repairer.releaseChangeSlot()
 	l.checker.failChecks(err)
 	l.monitors.failReplies(err)
 	l.events.stopRecording()

@@ -47,7 +47,8 @@ func (s *Service) BeginStop() {
 func (s *Service) AwaitsSuccessor() bool { return s.stop.awaitsSuccessor }
 
 func (s *Service) checkSeats() {
-	stop, now, mayBeReplaced := &s.stop, s.reactor.GetNow(), false
+	stop, now := &s.stop, s.reactor.GetNow()
+	mayBeReplaced := s.changes.GetWaitingCount(reactor.PriorityHigh) > 0 // Leaderships wait for their transfer.
 	for _, group := range slices.Sorted(maps.Keys(stop.routePositions)) {
 		replica := s.host.GetReplica(group)
 		if replica == nil {

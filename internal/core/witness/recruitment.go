@@ -126,11 +126,21 @@ func drawNonWitnesses(r *reactor.Reactor, table *directory.Table, route protocol
 // recruitWitness probes some candidates, and adds the best of the first plan.requiredCount that answer as a learner.
 // It waits for further answers while that one has a slow uplink or can decode, or the limits exclude all of them.
 func (r *repairer) recruitWitness(plan recruitment) {
+	if r.slot.isWaiting {
+		return
+	}
 	r.recruiting.hasUnreachableCandidate = false
 	candidates := r.chooseCandidates(plan)
 	plan.requiredCount = countRequiredCandidates(r.reactor, r.table, r.leader.GetGroupConfig(), len(candidates), plan.requiredCount)
 	if len(candidates) < plan.requiredCount {
 		r.failRecruitment()
+		return
+	}
+	priority := reactor.PriorityLow
+	if voters := r.listVoters(); voters.isAtRisk() || slices.ContainsFunc(voters, voterFacts.isFollowerInDanger) {
+		priority = reactor.PriorityHigh
+	}
+	if !r.takeChangeSlot(priority) {
 		return
 	}
 	r.recruiting.isRunning = true
@@ -207,6 +217,7 @@ func (r *repairer) failRecruitment() {
 	if r.recruiting.failureCount == 0 {
 		r.recruiting.firstFailureAt = r.reactor.GetNow()
 	}
+	r.releaseChangeSlot()
 	r.recruiting.failureCount++
 	r.recruiting.isRunning = false
 	r.nextStepTime = r.reactor.GetNow() + r.reactor.AddJitter(recruitmentBackoff)

@@ -20,6 +20,7 @@ import (
 //	balance.go           moves the replicas of healthy voters
 //	population.go        derives the number of voters, and a peer's share of replicas
 //	planned_stop.go      keeps a stopping peer running until it is replaced
+//	change_slots.go      bounds the changes that the groups of one leader run at a time
 //	mass_failure.go      paces the repairs after a split or a mass failure
 //	receiver_release.go  frees a witness as the receiver of an evacuation
 //	leader_transfer.go   hands the leadership to another voter
@@ -53,21 +54,23 @@ type repairer struct {
 	// moved is the healthy voter that the current learner, or the newest voter, replaces.
 	moved protocol.ReplicaID
 
+	slot          changeSlot
 	recruiting    recruitmentState
 	learner       learnerProgress
 	massFailure   massFailureState
 	receiverProbe receiverProbe
 }
 
-func newRepairer(shared leaderContext, host *multiraft.Host, population *population, countReplacement func()) *repairer {
+func newRepairer(shared leaderContext, host *multiraft.Host, population *population, changes *reactor.CallQueue, countReplacement func()) *repairer {
 	return &repairer{
-		leaderContext: shared, host: host, population: population, countReplacement: countReplacement,
+		leaderContext: shared, host: host, population: population, countReplacement: countReplacement, slot: changeSlot{queue: changes},
 		nextBalanceTime: shared.reactor.GetNow() + shared.reactor.AddJitter(balanceInterval),
 	}
 }
 
 // repairGroup takes at most one step, the most urgent first. A case without a body has either taken its step, or waits.
 func (r *repairer) repairGroup() {
+	defer r.releaseIdleChangeSlot()
 	r.abandonRefusedTransfer()
 	if !r.leader.IsCurrent() || r.recruiting.isRunning || r.reactor.GetNow() < r.nextStepTime || r.yieldLeadership() {
 		return
@@ -150,6 +153,9 @@ func (r *repairer) updateDangerWait(voters voterSet) bool {
 func (r *repairer) removeVoter(removed protocol.Member) {
 	if removed.Replica == r.leader.GetReplicaID() {
 		r.transferLeadership()
+		return
+	}
+	if !r.slot.isUsed && !r.takeChangeSlot(reactor.PriorityHigh) { // The last step of a replacement keeps the slot of the first.
 		return
 	}
 	r.reactor.Logger.Info("removing a witness", "group", r.group, "peer", removed.Peer, "idle_duration", r.leader.GetIdleDuration(removed))

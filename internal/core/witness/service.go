@@ -27,6 +27,7 @@ type Service struct {
 	population         *population
 	stop               plannedStop
 	searchHistory      *placement.History
+	changes            *reactor.CallQueue // See changeSlot.
 	leaderships        map[protocol.GroupID]*leadership
 	restarts           restartTimes
 	expiryTimer        *reactor.Timer // Runs expireRestarts.
@@ -45,6 +46,7 @@ func New(r *reactor.Reactor, table *directory.Table, log multiraft.Log, records 
 	s := &Service{
 		reactor: r, table: table, forwarder: newForwarder(r), population: &population{reactor: r, table: table},
 		leaderships: map[protocol.GroupID]*leadership{}, restarts: restartTimes{}, searchHistory: placement.NewHistory(),
+		changes: r.NewCallQueue(changeSlotCount, changeSlotTimeout),
 	}
 	s.expiryTimer = r.NewTimer(s.expireRestarts)
 	var err error
