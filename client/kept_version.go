@@ -15,8 +15,8 @@ import (
 func (c *Client) CopyKeptVersion(ctx context.Context, id ObjectID, version Version, holder PeerID, destination io.Writer) (name string, err error) {
 	defer func() { err = wrapError("read a kept version of", id.String(), err) }()
 	// The holder needs the group's confirmation, so wait for a majority as every other read does.
-	kept, err := c.listKeptVersions(ctx, id.GetGroup(c.groupCount))
-	if err != nil {
+	group := id.GetGroup(c.groupCount)
+	if _, err := callGroup[*protocol.RecordPage](ctx, c, group, protocol.NewMajorityProbe(), c.options.Timeout); GetCode(err) == CodeNoMajority {
 		return "", err
 	}
 	object, err := c.openKeptObject(ctx, id, version, holder)
@@ -27,24 +27,34 @@ func (c *Client) CopyKeptVersion(ctx context.Context, id ObjectID, version Versi
 	if name, err = c.keys.SelectByID(id).OpenName(object.header.Name); err != nil {
 		return "", err
 	}
-	source := keptChunkSource{chunkSource{client: c, document: c.resolveName(name), upload: object.header.Attributes.Link.Upload}, kept}
-	var spans []chunkSpan
-	switch {
-	case id.IsChunk():
-		source.upload = id.GetChunkPrefix()
-		spans, err = source.findManifest(ctx)
-	case object.header.Attributes.Link.IsManifest():
-		spans, err = object.readSpans()
-	default:
+	if id.IsChunk() || object.header.Attributes.Link.IsManifest() {
+		err = c.copyLargeVersion(ctx, c.resolveName(name), id, object, destination)
+	} else {
 		_, err = io.Copy(destination, object.newReader())
-	}
-	if err == nil {
-		err = source.copySpans(ctx, spans, destination)
 	}
 	if err != nil {
 		return "", err
 	}
 	return name, nil
+}
+
+// copyLargeVersion takes the manifest or any chunk of a version of document, which has the ID partID.
+func (c *Client) copyLargeVersion(ctx context.Context, document target, partID ObjectID, part *keptObject, destination io.Writer) (err error) {
+	source := keptChunkSource{chunkSource: chunkSource{client: c, document: document, upload: part.header.Attributes.Link.Upload}}
+	if source.kept, err = c.listKeptVersions(ctx, partID.GetGroup(c.groupCount)); err != nil {
+		return err
+	}
+	var spans []chunkSpan
+	if partID.IsChunk() {
+		source.upload = partID.GetChunkPrefix()
+		spans, err = source.findManifest(ctx)
+	} else {
+		spans, err = part.readSpans()
+	}
+	if err != nil {
+		return err
+	}
+	return source.copySpans(ctx, spans, destination)
 }
 
 func (c *Client) listKeptVersions(ctx context.Context, group GroupID) (map[ObjectID][]Version, error) {

@@ -15,6 +15,9 @@ import (
 func (c *Client) TrimUploads(ctx context.Context, group GroupID) error {
 	var manifests []Record
 	for record, err := range c.ListGroup(ctx, group, ListOptions{RecordsOnly: true, ContinueOnError: true}) {
+		if code := GetCode(err); code != CodeOK && code != CodeUnrecovered && code != CodeCorrupt && code != CodeDenied { // Those concern single records.
+			return err
+		}
 		isInherited := protocol.Position(record.Version).GetGeneration() < c.session.GetApplied(group).GetGeneration()
 		if err == nil && record.Link.IsManifest() && record.Damage == CodeOK && isInherited {
 			manifests = append(manifests, record)
@@ -23,7 +26,7 @@ func (c *Client) TrimUploads(ctx context.Context, group GroupID) error {
 	return wrapError("trim the uploads of group", fmt.Sprint(group), concurrency.VisitItems(ctx, manifests, maxCheckedManifestCount, func(ctx context.Context, _ int, manifest Record) error {
 		reader, err := c.Get(ctx, manifest.Name, GetOptions{NoWait: true})
 		if err != nil {
-			return ctx.Err()
+			return addContextError(ctx, c.checkActive(ctx))
 		}
 		defer reader.Close()
 		if reader.Version != manifest.Version {
