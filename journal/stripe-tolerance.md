@@ -24,8 +24,17 @@ A member beside the row of its own slot counts as one spare shard for a handoff,
 - **Moving rows is enough.** Eight members on one holder cannot reach a tolerance of 2 by any placement of rows. Two simulator tests kept two stripes for good, because the successor never reached the old one's tolerance. Members now move if no row can help, also during a pause.
 - **A row off its encoder is always reachable.** In a full archive the fill used the space of documents, and its rows could go nowhere. The fill is now offered as parity first. Two searches without space make the leader log that the archive is full, and a delete then needs only T1.
 - **A successor may have rows on its encoder.** By holders that is right, but it left two spare shards where the old stripe had eight. A successor must be dispersed.
+- **Every stripe may restrict its members.** On 18 simulated homes with mixed uplinks, 3,258 of 17,730 handoffs were refused for stripes that were not yet established, and went to slower peers. The longest hold of five seeds rose from 71 to 86 s to 89 to 116 s. Only an established stripe now restricts a document, and six seeds give 74 to 88 s.
 - **The exact measure makes "established" unnecessary.** A stripe whose rows are all on an encoder other than the holder already survives any one peer, so a store could be confirmed a handoff earlier. That is left for the work on the latency of stores.
 
 ## Cost
+
+`EPOCH=60s benchmarks/dense/measure.sh 340000 5s --warmup 15s --duration 15s` on a quiet 32-core machine, three runs each, alternating with `ba9d0474`. The candidate also has the wait for parity and the bound on disks.
+
+| | `ba9d0474` | With the tolerance |
+|---|---|---|
+| Handoffs a second, of 68,000 due; writes answered | All; 100% | All; 100% |
+| CPU µs per handoff | 163 (155–177) | 172 (167–177) |
+| Two-copy window p99, ms | 102 (94–145) | 102 (90–107) |
 
 A stripe admits two deletes or overwrites without a fill, where it admitted up to six. Three present holders now suffice for a new stripe, so 12 peers still confirm writes with a third of them asleep.

@@ -43,9 +43,13 @@ func (m shardMap) admitsMove(shards, moved shardSet, receiver protocol.PeerID, t
 }
 
 // AdmitsHandoff reports whether each stripe of shard keeps a remaining tolerance of target and an available one of 1 if receiver gets that shard.
+// A stripe that is not established protects nothing yet, and so restricts only its own rows.
 func (g Guard) AdmitsHandoff(shard *records.Object, receiver protocol.PeerID, target int, unapplied Moves) bool {
 	moved := getShardBit(shard.Label.Object)
 	for s := range g.table.IterateStripesOf(shard) {
+		if !s.IsEstablished && !shard.Label.Object.IsParity() {
+			continue
+		}
 		m := g.projectShards(s, g.table.mapShards(s), receiver)
 		for _, move := range unapplied[s.ID] {
 			if bit := getShardBit(move.Object); m.holders[bit.getFirstIndex()] != receiver {
