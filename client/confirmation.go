@@ -115,19 +115,15 @@ func (c *Client) awaitVersions(ctx context.Context, versions []*committedVersion
 	return stranded
 }
 
-// FindUnconfirmed waits for protection, and returns the objects of the versions for which a write could not report success.
+// FindUnconfirmed is Wait with the timeout of a write, and returns the objects of the versions for which a write could not report success.
 // A reader's profile cannot ask, and gets none. It serves the commands of this module.
-func (c *Client) FindUnconfirmed(ctx context.Context, versions []Info) map[ObjectID]bool {
-	waiter := c.NewProtectionWaiter()
-	for _, version := range versions {
-		waiter.Add(version)
-	}
-	waiter.confirmationTimeout = c.options.Timeout
-	stranded, err := waiter.Wait(ctx)
+func (w *ProtectionWaiter) FindUnconfirmed(ctx context.Context) map[ObjectID]bool {
+	w.confirmationTimeout = w.client.options.Timeout
+	stranded, err := w.Wait(ctx)
 	if errors.Is(err, ErrNoParity) || GetCode(err) == CodeDenied {
 		return nil
 	}
-	unconfirmed := waiter.collectPending()
+	unconfirmed := w.collectPending()
 	for object := range stranded {
 		unconfirmed[object] = true
 	}

@@ -49,5 +49,9 @@ func (g *Guard) ConfirmEntries(ctx context.Context, request *Request, bucket str
 func (g *Guard) findUnconfirmed(ctx context.Context, versions ...client.Info) map[client.ObjectID]bool {
 	ctx, cancel := context.WithTimeout(ctx, maxLookupDelay)
 	defer cancel()
-	return g.client.FindUnconfirmed(ctx, versions)
+	waiter := g.client.NewProtectionWaiter()
+	for _, version := range versions {
+		waiter.Add(version)
+	}
+	return waiter.FindUnconfirmed(ctx)
 }
