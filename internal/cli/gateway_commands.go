@@ -47,7 +47,7 @@ func (a *application) openServerConnection(ctx context.Context, profilePath stri
 	}
 	ctx, cancel := a.applyTimeout(ctx, client.DefaultTimeout)
 	defer cancel()
-	opened, err := admin.Open(ctx, loaded, admin.Options{})
+	opened, err := admin.Open(ctx, loaded, admin.Options{Register: getProfileLayout(profilePath).GetRegister(loaded)})
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -21,6 +22,7 @@ type objectHistory struct {
 	Group        client.GroupID `json:"group"`
 	EpochSeconds float64        `json:"epoch_seconds"`
 	Damage       string         `json:"damage,omitempty"` // The name of a client.Code, unless the holder has confirmed its copy.
+	IsDecodable  bool           `json:"is_decodable"`     // Parity replaces the copy that has Damage.
 	Tenures      []tenure       `json:"tenures"`          // Oldest first; the last is current.
 }
 
@@ -49,8 +51,8 @@ func getHistory(ctx context.Context, catalog Catalog, name string, archive *over
 	}
 	history := objectHistory{Name: record.Name, Size: record.Size, Group: record.Group, EpochSeconds: archive.EpochSeconds}
 	// A holder that has received the copy since checkRecord has verified it.
-	if record.Damage != client.CodeOK && (len(epochs) == 0 || epochs[len(epochs)-1].Holder == record.Holder) {
-		history.Damage = record.Damage.String()
+	if damage := cmp.Or(record.Damage, record.CopyDamage); damage != client.CodeOK && (len(epochs) == 0 || epochs[len(epochs)-1].Holder == record.Holder) {
+		history.Damage, history.IsDecodable = damage.String(), record.Damage == client.CodeOK
 	}
 	for index, epoch := range epochs {
 		endTime := time.Now()

@@ -24,6 +24,7 @@ const (
 type snapshot struct {
 	overview        overview
 	survey          *admin.Survey
+	isDenied        bool // The peers refuse the profile, which may also have caused the failures of survey.
 	slowHolders     []*admin.Peer
 	peers           []*admin.Peer // Unreachable first, then those that accept nothing, then the fullest. Without retired peers.
 	impairedHolders []*admin.Peer // Those with lost or stranded objects.
@@ -45,7 +46,8 @@ type overview struct {
 
 type evacuationRow struct {
 	*admin.Peer
-	Progress *float64  `json:"progress"`          // The share of its objects that have left, or nil if unknown. 1 means an empty disk.
+	Name     string    `json:"name,omitempty"`
+	Progress *float64  `json:"progress"`          // The share of its documents and parity objects that have left, or nil if unknown. 1 means an empty disk.
 	EmptyAt  time.Time `json:"empty_at,omitzero"` // When it last reported an empty disk.
 	// IsOutdated means that it has reported an empty disk, but may have accepted objects since.
 	IsOutdated bool `json:"is_outdated,omitempty"`
@@ -60,7 +62,7 @@ func (s *snapshot) listEvacuations(surveyor Surveyor) []evacuationRow {
 		if !row.EmptyAt.IsZero() && (s.overview.IsStale || !surveyor.IsReportCurrent(row.emptyBasis)) {
 			peer := *row.Peer
 			peer.IsEmpty = false
-			rows[index] = evacuationRow{Peer: &peer, IsOutdated: row.IsReachable}
+			rows[index] = evacuationRow{Peer: &peer, Name: row.Name, IsOutdated: row.IsReachable}
 		}
 	}
 	return rows
@@ -69,7 +71,7 @@ func (s *snapshot) listEvacuations(surveyor Surveyor) []evacuationRow {
 // getOverview withdraws from the verdict the same reports as listEvacuations does from the table.
 func (s *snapshot) getOverview(surveyor Surveyor) overview {
 	current := s.overview
-	if current.IsStale {
+	if s.isDenied {
 		return current
 	}
 	isOutdated := map[protocol.PeerID]bool{}
@@ -79,7 +81,22 @@ func (s *snapshot) getOverview(surveyor Surveyor) overview {
 		}
 	}
 	current.Status.Verdict = s.survey.ReviseVerdict(isOutdated)
+	if current.IsStale {
+		current.Status.Verdict = retainFailures(current.Status.Verdict, s.overview.Status.Verdict.Finding)
+	}
 	return current
+}
+
+// retainFailures returns the verdict of a stale survey. An outage makes every survey late, and its failure must not vanish between two of them.
+func retainFailures(last health.Verdict, staleness health.Finding) health.Verdict {
+	findings := []health.Finding{staleness}
+	for _, finding := range append([]health.Finding{last.Finding}, last.OtherFindings...) {
+		if finding.Level == health.LevelFailed {
+			finding.Summary += " (last known state)"
+			findings = append(findings, finding)
+		}
+	}
+	return health.NewVerdict("", findings)
 }
 
 type transferRow struct {
@@ -112,7 +129,7 @@ func (s *snapshot) copyWithAge(staleCause error) *snapshot {
 	aged.overview.AgeSeconds = time.Since(s.overview.Status.Time).Seconds()
 	if staleCause != nil {
 		nextStep := "check the connection of the machine that runs 'custody dashboard', and that the peers are running"
-		if protocol.GetCode(staleCause) == protocol.CodeDenied {
+		if aged.isDenied = protocol.GetCode(staleCause) == protocol.CodeDenied; aged.isDenied {
 			nextStep = "restart 'custody dashboard' with an administrator's profile that is neither revoked nor expired"
 		}
 		aged.overview.IsStale = true

@@ -43,7 +43,7 @@ type trends struct {
 	samples  []sample
 	readings []counterReading // Oldest first. All have the same unresponsiveGroups.
 	hasGap   bool             // Since the last sample.
-	// evacuationSizes has the objects of each peer when it began to evacuate, or when it was first seen evacuating.
+	// evacuationSizes has the documents and parity objects of each peer when it began to evacuate, or when it was first seen evacuating.
 	evacuationSizes map[protocol.PeerID]int64
 	// emptyReports has the evacuating peers whose latest reply reported an empty disk.
 	emptyReports map[protocol.PeerID]emptyReport
@@ -105,11 +105,11 @@ func (t *trends) trackEvacuation(peer *admin.Peer, status *admin.Status) evacuat
 	if t.evacuationSizes == nil {
 		t.evacuationSizes, t.emptyReports = map[protocol.PeerID]int64{}, map[protocol.PeerID]emptyReport{}
 	}
-	isEvacuating := peer.State.IsEvacuating()
-	if !isEvacuating || peer.ObjectCount > t.evacuationSizes[peer.ID] {
-		t.evacuationSizes[peer.ID] = peer.ObjectCount
+	isEvacuating, copyCount := peer.State.IsEvacuating(), peer.ObjectCount+peer.ParityCount
+	if !isEvacuating || copyCount > t.evacuationSizes[peer.ID] {
+		t.evacuationSizes[peer.ID] = copyCount
 	}
-	if !isEvacuating || peer.IsReachable || peer.ObjectCount > 0 {
+	if !isEvacuating || peer.IsReachable || copyCount > 0 {
 		delete(t.emptyReports, peer.ID)
 	}
 	var progress *float64
@@ -117,9 +117,9 @@ func (t *trends) trackEvacuation(peer *admin.Peer, status *admin.Status) evacuat
 	case isEvacuating && peer.IsEmpty:
 		progress, t.emptyReports[peer.ID] = new(1.0), emptyReport{status.Time, peer.GetReportBasis()}
 	case isEvacuating && peer.IsReachable && !status.IsPartial:
-		progress = new(min(1-float64(peer.ObjectCount)/float64(max(t.evacuationSizes[peer.ID], 1)), maxIncompleteProgress))
+		progress = new(min(1-float64(copyCount)/float64(max(t.evacuationSizes[peer.ID], 1)), maxIncompleteProgress))
 	}
-	row := evacuationRow{Peer: peer, Progress: progress}
+	row := evacuationRow{Peer: peer, Name: peer.GetName(), Progress: progress}
 	// A group that does not answer may be on the peer's side of a split, and record objects on it.
 	if report := t.emptyReports[peer.ID]; peer.IsReachable || !status.IsPartial {
 		row.EmptyAt, row.emptyBasis = report.time, report.basis

@@ -32,7 +32,7 @@ const (
 
 // choosePhase reports a safe disk only on the word of the running peer, which has then also removed the addresses of others.
 func choosePhase(progress volunteer.Progress) phase {
-	isActive := progress.State == protocol.PeerActive
+	isActive := !progress.IsEvacuating()
 	switch {
 	case isActive && progress.Pause != "":
 		return phasePaused
@@ -52,10 +52,24 @@ func choosePhase(progress volunteer.Progress) phase {
 	return phaseEvacuating
 }
 
+func describeOrder(progress volunteer.Progress) string {
+	switch {
+	case progress.IsRevoked:
+		return "The administrator has revoked this peer."
+	case progress.IsAlerted:
+		return "The administrator's alert has put this peer in danger."
+	case progress.IsDraining:
+		return "The administrator is retiring this peer."
+	}
+	return ""
+}
+
 type status struct {
 	ID                 protocol.PeerID `json:"id"`
 	Phase              phase           `json:"phase"`
 	State              string          `json:"state"`
+	IsEvacuating       bool            `json:"is_evacuating"`
+	Order              string          `json:"order"` // The administrator's order that causes the evacuation, as a sentence.
 	IsStateUnconfirmed bool            `json:"is_state_unconfirmed"`
 	IsPauseRecorded    bool            `json:"is_pause_recorded"`
 	Pause              string          `json:"pause"`
@@ -128,13 +142,14 @@ func (a *api) getStatus(ctx context.Context) (status, error) {
 	}
 	view := status{
 		ID: a.Directory.Identity.ID, Phase: choosePhase(progress), State: progress.State.String(), IsStateUnconfirmed: progress.IsStateUnconfirmed,
+		IsEvacuating: progress.IsEvacuating(), Order: describeOrder(progress),
 		IsPauseRecorded: a.Directory.IsPauseRecorded(), Pause: progress.Pause,
 		DocumentCount: progress.GetDocumentCount(), DocumentByteCount: progress.ByteCount - progress.ParityByteCount,
 		ParityCount: progress.ParityCount, ParityByteCount: progress.ParityByteCount, ReplicaCount: progress.ReplicaCount,
 		TrafficByteCount: int64(progress.Traffic.Used), TrafficLimit: int64(progress.Traffic.Limit),
 	}
 	switch {
-	case progress.State == protocol.PeerActive:
+	case !view.IsEvacuating:
 		a.monitor = volunteer.NewMonitor(a.Directory) // The rate and the stalls of an evacuation count from its start.
 	case view.Phase == phaseOnlyDamage:
 		view.Outlook = fmt.Sprintf("Run `%s` for their list, and give that to the administrator.", a.FormatCommand("danger --wait"))

@@ -158,6 +158,9 @@ func (a *Admin) addNamesOfPeersInDanger(survey *Survey) {
 	}
 }
 
+// GetName returns the name that the local register has for a peer in danger or leaving, or the empty string.
+func (p *Peer) GetName() string { return p.name }
+
 // ListKnownPeers returns the peers of the local directory whose records have not expired, in ID order and without contacting any.
 // It sets only ID, Address, Domain, State, AbsentSince, IsDialable, IsAlerted, ReplicaCount, SoftwareVersion and FormatVersion.
 func (a *Admin) ListKnownPeers() []Peer {

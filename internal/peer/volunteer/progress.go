@@ -92,10 +92,14 @@ func (p *Progress) addCopy(label protocol.Label) {
 // GetDocumentCount returns the copies that are not parity.
 func (p Progress) GetDocumentCount() int { return p.CopyCount - p.ParityCount }
 
+// IsEvacuating reports whether the peer accepts nothing more, on its volunteer's report or on an order of the administrator.
+func (p Progress) IsEvacuating() bool {
+	return p.State != protocol.PeerActive || p.IsAlerted || p.IsDraining || p.IsRevoked
+}
+
 // HasOnlyParity reports whether a peer that accepts nothing more has parity left, and certainly no document.
 func (p Progress) HasOnlyParity() bool {
-	isEvacuating := p.IsRunning && p.State != protocol.PeerActive
-	return isEvacuating && p.ParityCount > 0 && p.GetDocumentCount()+p.DamagedLabelCount == 0 && !p.HasUnlabelledBytes
+	return p.IsRunning && p.IsEvacuating() && p.ParityCount > 0 && p.GetDocumentCount()+p.DamagedLabelCount == 0 && !p.HasUnlabelledBytes
 }
 
 // HasOnlyDamagedCopies reports whether every copy that can leave has left, and something cannot.

@@ -28,7 +28,7 @@ func TestDashboardLabelsFiguresOfAFrozenArchiveAsOld(t *testing.T) {
 
 	cluster.PausePeers(cluster.GetPeers()...)
 	page.WaitForText("#age", "Old figures")
-	page.WaitForText("#verdict.unknown", "that the peers are running")
+	page.WaitForText("#verdict:is(.unknown, .critical)", "that the peers are running") // A survey that the pause interrupts can end with a failure.
 	page.WaitForText("main.stale #peer-count", "12")
 	page.SaveScreenshot("frozen")
 

@@ -3,12 +3,13 @@ import { RequestError } from "./shared/request.js";
 import { createElement, getElement, updateChildren } from "./shared/dom.js";
 import { formatCount, formatDuration, formatSentence, formatSize } from "./shared/format.js";
 
+// Each has a tone, the state of a document without parity, and its cause.
 const damageDescriptions = {
-  holder_unreachable: ["warning", "Stranded: the holder has not confirmed its copy"],
-  unrecovered: ["warning", "Unrecovered: the rebuilt group has found no copy"],
-  holder_revoked: ["critical", "Lost: the holder is revoked"],
-  missing: ["critical", "Lost: the copy is missing"],
-  corrupt: ["critical", "Lost: the copy is corrupt"],
+  holder_unreachable: ["warning", "Stranded", "the holder has not confirmed its copy"],
+  unrecovered: ["warning", "Unrecovered", "the rebuilt group has found no copy"],
+  holder_revoked: ["critical", "Lost", "the holder is revoked"],
+  missing: ["critical", "Lost", "the copy is missing"],
+  corrupt: ["critical", "Lost", "the copy is corrupt"],
 };
 
 // The keys are HTTP statuses.
@@ -28,9 +29,9 @@ function createTenure(tenure, isCurrent, object) {
     createElement("code", {}, tenure.holder),
     createElement("span", {}, isCurrent ? `holder for ${duration}` : `held for ${duration}`));
   if (isCurrent && object.damage) {
-    const [tone, description] = damageDescriptions[object.damage] ?? ["warning", object.damage];
-    item.classList.add(tone);
-    item.append(createElement("span", { className: "damage" }, description));
+    const [tone, state, cause] = damageDescriptions[object.damage] ?? ["warning", "Unreadable", object.damage];
+    item.classList.add(object.is_decodable ? "warning" : tone);
+    item.append(createElement("span", { className: "damage" }, `${object.is_decodable ? "Read from parity" : state}: ${cause}`));
   } else if (isCurrent) {
     item.append(createElement("progress", { value: tenure.duration_seconds / object.epoch_seconds }));
   }

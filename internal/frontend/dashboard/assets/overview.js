@@ -24,8 +24,8 @@ function showTotals({ status, epoch_seconds: epochSeconds }) {
 function showProtection({ status }) {
   const hasProtectedDocument = status.unprotected_count - status.weak_count < status.object_count;
   const toleratedCount = Math.min(status.tolerated_loss_count, status.tolerated_failure_count);
-  const tolerances = hasProtectedDocument ? `holders: ${status.tolerated_loss_count} · witnesses: ${status.tolerated_failure_count} · ` : "";
-  const detail = `${tolerances}${formatCount(status.unprotected_count)} unprotected · stripes due for repair: ${formatCount(status.degraded_stripe_count)}`;
+  const tolerances = hasProtectedDocument ? `holders: ${status.tolerated_loss_count} · witnesses: ${status.tolerated_failure_count}\n` : "";
+  const detail = `${tolerances}${formatCount(status.unprotected_count)} unprotected\nstripes due for repair: ${formatCount(status.degraded_stripe_count)}`;
   setText("tolerated-count", hasProtectedDocument ? formatCount(toleratedCount) : "–");
   getElement("tolerated-count").className = hasProtectedDocument && toleratedCount === 0 ? "warning" : "";
   setText("parity-detail", status.parity === "on" ? detail : "parity is off");

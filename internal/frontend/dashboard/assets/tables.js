@@ -37,7 +37,7 @@ function createEvacuationProgress(peer, page) {
     return createLines(createBadge("nothing recorded", "unknown"), createDetail("no answer, so the disk is not checked"));
   }
   if (!peer.is_reachable) return createBadge("no answer", countDiskCopies(peer) > 0 ? "critical" : "unknown");
-  if (peer.progress === null || peer.object_count === 0) return createBadge("not empty", "warning");
+  if (peer.progress === null || peer.object_count + peer.parity_count === 0) return createBadge("not empty", "warning");
   return createElement("progress", { className: "warning", value: peer.progress, title: `${Math.floor(peer.progress * 100)}%` });
 }
 
@@ -50,9 +50,10 @@ const tableDefinitions = {
     title: "Evacuations",
     emptyText: "No peer is in danger or leaving.",
     columns: {
-      Peer: (peer) => createLines(createID(peer.id), createDetail(peer.domain)),
+      Peer: (peer) => createLines(...(peer.name ? [createElement("bdi", {}, peer.name)] : []), createID(peer.id), createDetail(peer.domain)),
       Progress: createEvacuationProgress,
       Objects: formatObjectCount,
+      Parity: (peer, page) => formatLowerBound(peer.parity_count, page.is_partial),
       Replicas: (peer) => formatCount(peer.seat_count),
     },
   },

@@ -11,6 +11,15 @@ const diagnosisIntervalMilliseconds = 15000;
 let latest = {}; // It has status or error, and receivedAt.
 let diagnosis = null; // It has verdict, checks and receivedAt.
 let actionCount = 0;
+let unansweredAction = null; // The peer may still record it.
+
+// Each function tells whether a status shows the effect of its action.
+const actionChecks = {
+  danger: (status) => status.state === "danger",
+  "clear-danger": (status) => status.state !== "danger",
+  pause: (status) => status.is_pause_recorded,
+  resume: (status) => !status.is_pause_recorded,
+};
 
 // The token stays in the URL, so that a bookmark leads straight to the Danger button.
 const callPeer = (path, method) => sendRequest(path, { method, token: new URLSearchParams(location.hash.slice(1)).get("token")?.replace(/[^!-~]/g, "") });
@@ -26,6 +35,7 @@ function renderFigures(status) {
   setText("replica-count", status.phase === "paused" ? "–" : formatCount(status.replica_count));
   setText("traffic", status.traffic_byte_count > 0 ? formatSize(status.traffic_byte_count) : "–");
   setText("traffic-limit", status.traffic_limit > 0 ? `of ${formatSize(status.traffic_limit)}` : "up and down, no limit");
+  setText("order", status.order);
   setText("outlook", status.outlook);
   getElement("sent-share").value = status.phase === "safe" ? 1 : status.sent_share;
   getElement("unconfirmed").hidden = !status.is_state_unconfirmed;
@@ -47,9 +57,9 @@ function renderPage() {
   setText("headline", headline);
   setText("advice", advice);
   getElement("danger").hidden = status?.state === "danger" || error?.status === unauthorizedStatus;
-  getElement("evacuation").hidden = !status || status.state === "active";
+  getElement("evacuation").hidden = !status?.is_evacuating;
   getElement("figures").hidden = !status;
-  getElement("pause-panel").hidden = status?.state !== "active";
+  getElement("pause-panel").hidden = !status || status.is_evacuating;
   getElement("clear-panel").hidden = status?.state !== "danger";
   getElement("clear-panel").open &&= status?.state === "danger";
   getElement("check-panel").hidden = !diagnosis;
@@ -63,6 +73,7 @@ async function refreshStatus() {
   const result = await callPeer("status").then((status) => ({ status }), (error) => ({ error }));
   if (actionCount !== previousCount) return;
   latest = { ...result, receivedAt: Date.now() };
+  if (result.status && actionChecks[unansweredAction]?.(result.status)) showActionError("");
   renderPage();
 }
 
@@ -73,7 +84,9 @@ async function refreshDiagnosis() {
   renderPage();
 }
 
-function showActionError(text) {
+// showActionError takes the action whose effect ends the error, if there is one.
+function showActionError(text, action = null) {
+  unansweredAction = action;
   setText("action-error", text);
   getElement("action-error").hidden = !text;
 }
@@ -84,7 +97,8 @@ async function runAction(path) {
     await callPeer(path, "POST");
     showActionError("");
   } catch (error) {
-    showActionError(error instanceof RequestError ? formatSentence(error.message) : "NOT RECORDED, as far as this page knows: the peer did not answer.");
+    if (error instanceof RequestError) showActionError(formatSentence(error.message));
+    else showActionError("NOT RECORDED, as far as this page knows: the peer did not answer.", path);
   }
   clearTimeout(slowNotice);
   actionCount++;
@@ -95,7 +109,8 @@ async function runAction(path) {
 
 getElement("danger").addEventListener("click", () => runAction("danger"));
 getElement("clear-danger").addEventListener("click", () => runAction("clear-danger"));
-getElement("pause").addEventListener("click", () => runAction(latest.status?.is_pause_recorded ? "resume" : "pause"));
+// The second click of a double click would undo the first.
+getElement("pause").addEventListener("click", (event) => event.detail > 1 || runAction(latest.status?.is_pause_recorded ? "resume" : "pause"));
 document.addEventListener("visibilitychange", () => document.hidden || refreshStatus());
 setInterval(renderPage, 500);
 repeatWhileVisible(refreshStatus);
