@@ -280,18 +280,6 @@ func (r *chunkReader) Close() error {
 	return nil
 }
 
-// progressClock tells when a job has last made progress. It is safe for concurrent use, and takes each write for progress.
-type progressClock struct{ progressedAt atomic.Pointer[time.Time] }
-
-func (c *progressClock) recordProgress() { c.progressedAt.Store(new(time.Now())) }
-
-func (c *progressClock) getIdleDuration() time.Duration { return time.Since(*c.progressedAt.Load()) }
-
-func (c *progressClock) Write(data []byte) (int, error) {
-	c.recordProgress()
-	return len(data), nil
-}
-
 // verifySpans reads every span, whichever fail. Holders that are away cost one timeout together.
 // It stops once neither a byte nor a final answer has arrived for that long, as on a dead link.
 func (r *chunkReader) verifySpans() error {

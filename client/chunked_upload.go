@@ -241,8 +241,9 @@ func (u *chunkedUpload) storeChunk(ctx context.Context, buffer *sealing.ChunkBuf
 		entry.Index = protocol.ChunkIndex(index)
 		chunk := &sealedObject{target: u.document.getChunk(u.command.Upload, entry.Index), body: spool{memory: body}}
 		var err error
+		wasStarved := false
 		if chunk.header, err = writer.SealHeader(chunk.id, chunk.name, &Attributes{Size: entry.Size, Fingerprint: entry.Fingerprint}); err == nil {
-			err = c.storeChunkObject(ctx, chunk, onSent)
+			wasStarved, err = c.storeChunkInTurn(ctx, chunk, onSent)
 		}
 		switch code := GetCode(err); {
 		case errors.Is(err, operation.ErrKeyRotated), err == nil && chunk.header.Attributes.KeyGeneration != u.generation:
@@ -254,6 +255,7 @@ func (u *chunkedUpload) storeChunk(ctx context.Context, buffer *sealing.ChunkBuf
 		case code == CodePreconditionFailed: // An earlier attempt of the upload has committed that index late.
 		case ctx.Err() != nil:
 			return newCancellationError(ctx.Err())
+		case wasStarved:
 		case u.storedCount.Load() > storedCount && !errors.Is(err, operation.ErrUploadEnded) && (code == CodeOutcomeUnknown || errors.Is(getErrorClass(err), ErrRefused)):
 		case code == CodeOutcomeUnknown: // That of the document is known.
 			return protocol.NewError(CodeUnreachable, "the group has not confirmed a chunk within %s, so the document is unchanged", c.options.Timeout)
@@ -261,6 +263,28 @@ func (u *chunkedUpload) storeChunk(ctx context.Context, buffer *sealing.ChunkBuf
 			return err
 		}
 	}
+}
+
+// storeChunkInTurn is storeChunkObject within the client's chunkWindow. wasStarved means that the other chunks may have caused err.
+func (c *Client) storeChunkInTurn(ctx context.Context, chunk *sealedObject, onSent func(int64)) (wasStarved bool, err error) {
+	window := c.sentChunks
+	if err := window.acquireSlot(ctx); err != nil {
+		return false, newCancellationError(err)
+	}
+	startedAt := time.Now()
+	err = c.storeChunkObject(ctx, chunk, func(byteCount int64) {
+		window.uplink.recordProgress()
+		onSent(byteCount)
+	})
+	switch code := GetCode(err); {
+	case err == nil:
+		window.releaseStoredChunk()
+	case ctx.Err() == nil && (code == CodeUnreachable || code == CodeOutcomeUnknown || code == CodeNoReceiver && !operation.IsRefusedByAllPeers(err)):
+		wasStarved = window.releaseStalledChunk(startedAt, c.options.Timeout/2)
+	default:
+		window.releaseIdleSlot()
+	}
+	return wasStarved, err
 }
 
 func (c *Client) storeChunkObject(ctx context.Context, chunk *sealedObject, onSent func(int64)) error {

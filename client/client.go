@@ -54,6 +54,7 @@ type Client struct {
 	readAdmission readAdmission
 	link          linkMonitor
 	windows       downloadWindows
+	sentChunks    *chunkWindow
 
 	protectionBatcher protectionBatcher
 	waivedProtection  atomic.Pointer[error]
@@ -165,7 +166,7 @@ func newClient(connection *session.Session, sealingKey []byte, options Options) 
 	c := &Client{options: options, session: connection, keys: keys, groupCount: groupCount, readAdmission: newReadAdmission(), connected: make(chan struct{})}
 	c.evidence = evidence.NewArchive(connection.GetIdentity().GetTrustAnchor())
 	c.link.getReceivedByteCount = func() uint64 { return connection.GetStatistics().ReceivedByteCount }
-	c.windows = newDownloadWindows(c.link.getReceivedByteCount)
+	c.windows, c.sentChunks = newDownloadWindows(c.link.getReceivedByteCount), newChunkWindow()
 	config := operation.Config{Uploader: uploader{c}, Role: connection.GetSelf().Role, WriteTimeout: options.Timeout, HolderCacheSize: holderCacheSize}
 	config.Collections = connection.GetSelf().Collections
 	config.Reactor, config.Table, config.Router = connection.GetCore()
