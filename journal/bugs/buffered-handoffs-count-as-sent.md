@@ -6,3 +6,4 @@
 - **Fix:** Every handoff reads its progress from the kernel, and counts as sent only once the kernel has no unsent byte. The estimates then stayed exact, with at most 3 handoffs at a time.
 - **Cost:** A few system calls for each handoff.
 - **Test:** `TestSmallStreamWithoutARateCountsNoBufferedBytesAsSent`
+- **Open:** The group's check of stripes can leave only slow peers as receivers, and a sender then takes one however late it is. Holds reached 86 to 88 s against a bound of 85, and about 20 s without that check, apart from one 4 MiB chunk whose way to a slow peer did not repeat. `TestKnownIssueSpreadOfStripesOverloadsSlowUplinks` shows it.
