@@ -80,6 +80,9 @@ type CopyFacts struct {
 	HasFailedWrite        bool // The receiver has failed to write the copy's key. It has sent no Commit, so no ledger has lost one.
 	IsListedHolderRevoked bool
 	IsListedDiskFaulty    bool // The holder of the listed copy has announced a fault of its disk.
+	// IsFormerCopy means that the document may have been rebuilt without this holder. Its other holders may have been lost since, unnoticed.
+	// Verified shards that decode it then count as IsListedCopyVerified.
+	IsFormerCopy          bool
 	IsListedCopyVerified  bool // That holder has just read the listed copy from its device.
 	IsVerificationOverdue bool // That holder has been asked to do so for too long.
 
@@ -128,7 +131,7 @@ func decideObsoleteCopy(facts CopyFacts) (CopyAction, Reason) {
 	case facts.IsUnconfirmed:
 		// A stale ledger may lack the damage that makes this copy the last intact one.
 		return ActionWait, ReasonUnconfirmed
-	case !mayHaveCommitted && !facts.IsListedDiskFaulty:
+	case !mayHaveCommitted && !facts.IsListedDiskFaulty && !facts.IsFormerCopy:
 		return ActionWipe, ReasonStatus
 	case facts.IsListedCopyVerified:
 		return ActionWipe, ReasonVerified

@@ -56,7 +56,7 @@ func TestInvariantsHoldForEveryCombinationOfFacts(t *testing.T) {
 		{"a divergent copy is wiped only beside a successor", isWiped, func(f CopyFacts, _ CopyAction) bool { return !f.IsDivergent || f.HasSuccessor }},
 		{"a copy on a revoked peer is no proof", isWiped, func(f CopyFacts, _ CopyAction) bool { return !f.IsListedHolderRevoked }},
 		{"a listed copy that is in doubt must be read", isWiped, func(f CopyFacts, _ CopyAction) bool {
-			return f.IsListedCopyVerified || (!f.FollowsListedCopy || f.HasFailedWrite) && !f.IsListedDiskFaulty
+			return f.IsListedCopyVerified || (!f.FollowsListedCopy || f.HasFailedWrite) && !f.IsListedDiskFaulty && !f.IsFormerCopy
 		}},
 		{
 			"a pending or leaving copy keeps its status",
@@ -75,7 +75,7 @@ func TestInvariantsHoldForEveryCombinationOfFacts(t *testing.T) {
 		{
 			"an absent sender keeps no copy on its receiver",
 			func(f CopyFacts, _ CopyAction) bool {
-				return f.Status == protocol.CopyStatusObsolete && f.FollowsListedCopy && f.IsVerificationOverdue && (!f.HasFailedWrite || !f.IsListedDiskFaulty) &&
+				return f.Status == protocol.CopyStatusObsolete && f.FollowsListedCopy && f.IsVerificationOverdue && (!f.HasFailedWrite || !f.IsListedDiskFaulty && !f.IsFormerCopy) &&
 					!f.IsUnconfirmed && !f.IsInOtherGroup && !f.AwaitsLedger && !f.IsDivergent && !f.IsUncompared
 			},
 			func(_ CopyFacts, action CopyAction) bool { return action == ActionRescue || action == ActionWipe },

@@ -28,6 +28,7 @@ type checkResult struct {
 	reply *protocol.CopyStatuses
 	// needsConfirmation means that the reply, or the evidence of a rollback, is valid only if a majority confirms the ledger.
 	needsConfirmation bool
+	hasFormerCopy     bool
 	rollback          rollbackEvidence
 	// unverified and revoked have the listed copies whose holders must read them, and those whose holders are revoked.
 	unverified, revoked copiesByHolder
@@ -39,10 +40,14 @@ type copyChecker struct {
 	checks            []waitingCheck
 	damageReportCount uint32
 	verifier          *copyVerifier
+	proofStarts       map[protocol.PeerID]proofStart
 }
 
 func newCopyChecker(shared leaderContext) *copyChecker {
-	return &copyChecker{leaderContext: shared, verifier: &copyVerifier{leaderContext: shared, verifications: map[protocol.CopyRef]*verification{}}}
+	return &copyChecker{
+		leaderContext: shared, proofStarts: map[protocol.PeerID]proofStart{},
+		verifier: &copyVerifier{leaderContext: shared, verifications: map[protocol.CopyRef]*verification{}},
+	}
 }
 
 func (c *copyChecker) checkCopies(holder protocol.PeerID, request *protocol.CheckCopies, reply replyFunc) {
@@ -76,6 +81,9 @@ func (c *copyChecker) answerCheck(check waitingCheck) {
 // sendResult answers a check, and starts the work that changes the answer to the next one.
 func (c *copyChecker) sendResult(check waitingCheck, result checkResult) {
 	check.reply(result.reply)
+	if result.hasFormerCopy {
+		c.startProofs(check.holder)
+	}
 	c.verifier.requestVerifications(result.unverified)
 	if len(result.revoked) == 0 && result.rollback.isEmpty() {
 		return
@@ -150,6 +158,11 @@ func (c *copyChecker) decideCheck(check waitingCheck, isConfirmed bool) checkRes
 			facts.HasSuccessor, facts.FollowsListedCopy = listed.Transfer > ref.Transfer, listed.Transfer < ref.Transfer
 			facts.IsListedHolderRevoked, facts.IsListedDiskFaulty = c.table.Orders.IsRevoked(listedHolder), c.table.Peers.GetFault(listedHolder).IsDiskFault()
 			facts.IsListedCopyVerified, facts.IsVerificationOverdue = c.verifier.isVerified(listed), c.verifier.isOverdue(listed)
+			// The sender of the listed copy has seen its receiver work.
+			if facts.HasSuccessor && listed.Transfer != check.request.AwaitedTransfer && state.GetStripes().MayBeFormerCopy(check.holder, ref) {
+				facts.IsFormerCopy, facts.IsListedCopyVerified = true, c.isProvenReadable(check.holder, listed, result.unverified)
+				result.hasFormerCopy = true
+			}
 		}
 		action, reason := retention.DecideCopyAction(facts)
 		reply.CopyStatuses[index] = action.GetStatus()

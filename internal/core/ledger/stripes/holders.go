@@ -67,6 +67,11 @@ func (t *Table) ListMissingHolders() []protocol.MissingHolder { return listByHol
 // ListFormerHolders returns, in ID order, the peers that may still have a copy of a rebuilt document.
 func (t *Table) ListFormerHolders() []protocol.FormerHolder { return listByHolder(t.formerHolders) }
 
+// MayBeFormerCopy reports whether a copy on holder precedes a rebuild that has replaced one of its documents.
+func (t *Table) MayBeFormerCopy(holder protocol.PeerID, ref protocol.CopyRef) bool {
+	return !ref.Object.IsParity() && protocol.Position(ref.Transfer) < t.formerHolders[holder].LastRebuild
+}
+
 func listByHolder[Value any](byHolder map[protocol.PeerID]Value) (values []Value) {
 	for _, holder := range slices.Sorted(maps.Keys(byHolder)) {
 		values = append(values, byHolder[holder])
