@@ -1,6 +1,10 @@
 package client
 
 import (
+	"context"
+	"sync/atomic"
+
+	"custody/internal/base/concurrency"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
 )
@@ -17,4 +21,23 @@ func (c *Client) IsPeerKnown(peer PeerID) (isKnown bool) {
 func (c *Client) IsPeerRetired(peer PeerID) (isRetired bool) {
 	c.session.AccessTable(func(table *directory.Table) { isRetired = table.Peers.IsRetired(peer) })
 	return isRetired
+}
+
+// CountFormerCopies returns the number of documents and chunks that were rebuilt elsewhere, and that peer may still have on its disk.
+// No record names that peer for them, so [ListOptions.Holder] omits them. With an error, the count is a lower bound.
+func (c *Client) CountFormerCopies(ctx context.Context, peer PeerID) (int64, error) {
+	var count atomic.Int64
+	err := concurrency.VisitItems(ctx, c.session.GetArchive().ListGroupIDs(), maxPolledGroupCount, func(ctx context.Context, _ int, group GroupID) error {
+		status, err := callGroup[*protocol.GroupStatus](ctx, c, group, &protocol.GetGroupStatus{IncludeHolders: true}, c.options.Timeout)
+		if err != nil {
+			return err
+		}
+		for _, load := range status.Holders {
+			if load.Holder == peer {
+				count.Add(load.RebuiltCount)
+			}
+		}
+		return nil
+	})
+	return count.Load(), err
 }

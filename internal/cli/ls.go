@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"iter"
 	"time"
@@ -66,6 +67,9 @@ Each holder is asked about its copies, and damage says why a document cannot be 
 				if !options.Stranded {
 					records = reportUnconfirmedRecords(records)
 				}
+				if options.Holder != 0 {
+					records = app.reportFormerCopies(command.Context(), archive, options.Holder, records)
+				}
 				if app.isJSON {
 					return printRecords(app, records, newReport)
 				}
@@ -98,6 +102,25 @@ func reportUnconfirmedRecords(records iter.Seq2[client.Record, error]) iter.Seq2
 		if unconfirmedCount > 0 {
 			yield(client.Record{}, newExitError(exitRefused, errorIncomplete,
 				"%d listed documents are unrecovered, so each was either deleted or lost: a writer can remove the deleted ones with 'custody rm', and store the others again with 'custody import --repair-only --force'", unconfirmedCount))
+		}
+	}
+}
+
+// reportFormerCopies ends a listing with an error if holder may have documents that no record names. A count after the listing includes each rebuild during it.
+func (a *application) reportFormerCopies(ctx context.Context, archive *client.Client, holder client.PeerID, records iter.Seq2[client.Record, error]) iter.Seq2[client.Record, error] {
+	return func(yield func(client.Record, error) bool) {
+		for record, err := range records {
+			if !yield(record, err) {
+				return
+			}
+		}
+		if count, err := archive.CountFormerCopies(ctx, holder); count > 0 {
+			yield(client.Record{}, newExitError(exitRefused, errorIncomplete,
+				"the listing omits %d documents that were rebuilt elsewhere, and that peer %s may still have: the archive keeps only their number", count, holder))
+		} else if client.GetCode(err) == client.CodeDenied {
+			a.printNotice("warning: the listing omits any document that was rebuilt elsewhere, and only a profile of the whole archive can count those")
+		} else if err != nil {
+			yield(client.Record{}, err)
 		}
 	}
 }

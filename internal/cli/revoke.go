@@ -169,7 +169,8 @@ func previewRevoke(ctx context.Context, app *application, archive *admin.Admin, 
 			err = app.printLine("  Its %d other documents would be rebuilt from parity. Its disk keeps their copies, so it is NOT SAFE.", preview.DecodableCount)
 		}
 		if err == nil && !app.isJSON && preview.RebuiltCopyCount > 0 {
-			err = app.printLine("  Its disk is NOT SAFE: it may still have the copies of %d documents that were rebuilt elsewhere.", preview.RebuiltCopyCount)
+			err = app.printLine("  Its disk is NOT SAFE: it may still have the copies of %d documents that were rebuilt elsewhere. "+
+				"If 'custody status' counts lost documents, these may be their last copies.", preview.RebuiltCopyCount)
 		}
 		for index := 0; err == nil && !app.isJSON && index < len(copies); index++ {
 			err = app.printLine("  %s", cmp.Or(copies[index].Name, copies[index].ID))

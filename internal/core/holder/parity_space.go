@@ -10,11 +10,9 @@ import (
 // except for the bytes that are really free. Parity leaves some of those alone, and a peer that runs short of them hands parity off.
 // If no other peer has space either, the peer has its group release that parity. journal/placement-classes.md explains the shares.
 const (
-	// Parity enters a peer only up to maxParityShare of its storage, and a derivation that can wait only up to that share of its uplink's capacity.
-	maxParityShare = 0.85
 	// A derivation counts as at most maxCountedDerivationShare of that capacity, so that a lightly loaded peer accepts one of any size.
 	maxCountedDerivationShare = 0.25
-	// Above maxKeptShare of its storage a peer displaces parity. The gap to maxParityShare keeps that parity from returning.
+	// Above maxKeptShare of its storage a peer displaces parity. The gap to placement.MaxParityShare keeps that parity from returning.
 	maxKeptShare = 0.9
 	// A search that finds no space may have missed a peer, so only a batch that has already failed minReleaseFailureCount times is released.
 	minReleaseFailureCount = 2
@@ -76,7 +74,7 @@ func (r *Receiver) isTooLoadedForDerivation(offer *protocol.Offer) bool {
 	capacity := float64(r.link.GetUplink()) * uploadBudget.Seconds()
 	// Every output leaves at once, so it counts with its size. But a stripe cannot be divided, and a large one might fit no peer's epoch.
 	load := r.getExpectedLoad().ByteCount + min(offer.ByteCount, protocol.MaxBatchSize, int64(maxCountedDerivationShare*capacity))
-	return offer.Purpose == protocol.PurposeDerivation && !offer.IsUrgent && capacity > 0 && float64(load) > maxParityShare*capacity
+	return offer.Purpose == protocol.PurposeDerivation && !offer.IsUrgent && capacity > 0 && float64(load) > placement.MaxParityShare*capacity
 }
 
 // mustLeave reports whether a batch of parity may not stay even if no peer has space for it. After a plain stop the peer returns with it.

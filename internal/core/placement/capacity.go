@@ -13,6 +13,8 @@ const (
 	MaxUploadShare = 0.92
 	// MaxStoredShare is the share of a peer's storage that stores may fill. The rest is for rotation, and for the evacuation of a fifth of the peers.
 	MaxStoredShare = 2.0 / 3
+	// Parity enters a peer only up to MaxParityShare of its storage, and a derivation that can wait only up to that share of its uplink's capacity.
+	MaxParityShare = 0.85
 	// MaxShareFactor caps what one peer holds, relative to the mean, so that no peer becomes a valuable target.
 	MaxShareFactor = 3
 	// minByteCap is two full batches. It covers small archives, whose groups estimate the mean poorly.

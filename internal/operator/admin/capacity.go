@@ -67,10 +67,14 @@ func (s *Survey) measureStorage() (usedBytes, storage float64) {
 	for index := range s.Peers {
 		if peer := &s.Peers[index]; peer.isUsable() {
 			usedBytes += float64(peer.ByteCount)
-			storage += float64(peer.ByteCount) + float64(peer.ParityByteCount) + float64(peer.availableByteCount)
+			storage += peer.getStorage()
 		}
 	}
 	return usedBytes, storage
+}
+
+func (p *Peer) getStorage() float64 {
+	return float64(p.ByteCount) + float64(p.ParityByteCount) + float64(p.availableByteCount)
 }
 
 func findFullStorage(s *Survey) health.Finding {

@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"custody/internal/access/sealing"
@@ -20,7 +22,7 @@ type Losses struct {
 	UncheckedGroups []protocol.GroupID `json:"unchecked_groups"`
 	// GroupsWithoutLedger were last rebuilt without a surviving witness, so no count or list has their lost documents.
 	GroupsWithoutLedger []protocol.GroupID `json:"groups_without_ledger"`
-	// Waiting documents cannot be read now, but UnreachablePeers have, or may have, their copies or enough shards.
+	// Waiting documents cannot be read now, but UnreachablePeers have, or may have, their current or former copies, or enough shards.
 	Waiting []RecordedCopy `json:"waiting"`
 	// Lost documents cannot be read even if all UnreachablePeers return.
 	Lost []RecordedCopy `json:"lost"`
@@ -87,8 +89,36 @@ func (a *Admin) listGroupLosses(
 			}
 		}
 	}
+	if len(lost) > 0 {
+		lastRebuild, err := a.findLastUnwipedRebuild(ctx, group)
+		if err != nil {
+			return losses, err
+		}
+		lost = slices.DeleteFunc(lost, func(record protocol.Record) bool {
+			mayHaveFormerCopy := protocol.Position(record.Label.Version) < lastRebuild
+			if mayHaveFormerCopy {
+				waiting = append(waiting, record)
+			}
+			return mayHaveFormerCopy
+		})
+	}
 	if losses.Waiting, err = a.DescribeRecords(waiting); err == nil {
 		losses.Lost, err = a.DescribeRecords(lost)
 	}
 	return losses, err
+}
+
+// findLastUnwipedRebuild returns the position of the last rebuild whose former holder may return with its copies, or 0.
+// The ledger only counts those copies, so any earlier version may be among them.
+func (a *Admin) findLastUnwipedRebuild(ctx context.Context, group protocol.GroupID) (lastRebuild protocol.Position, err error) {
+	_, status, err := a.GetGroupStatus(ctx, group, protocol.GetGroupStatus{IncludeHolders: true})
+	if err != nil {
+		return 0, err
+	}
+	for _, load := range status.Holders {
+		if load.RebuiltCount > 0 && !a.isRetiredPeer(load.Holder) {
+			lastRebuild = max(lastRebuild, cmp.Or(load.LastRebuild, math.MaxUint64)) // A leader of an earlier release omits the position.
+		}
+	}
+	return lastRebuild, nil
 }

@@ -11,8 +11,12 @@ import (
 	"custody/internal/protocol"
 )
 
-// parityStorageFactor is the stored bytes over those of the documents. It is 2 with full stripes, and 2.3 to 2.7 with 300 documents in a group.
-const parityStorageFactor = 2.5
+const (
+	// largeGroupParityShare is the parity over the bytes of the documents. It is 1 with full stripes, and 1.3 to 1.7 with 300 documents in a group.
+	largeGroupParityShare = 1.5
+	// singleDocumentParityCount is the number of parity objects of a group with one document.
+	singleDocumentParityCount = protocol.MinColumnCount + protocol.SpareShardCount - 1
+)
 
 // ErrParityInUse is matched by the error of CheckParityRemoval.
 var ErrParityInUse = errors.New("parity stays on")
@@ -109,6 +113,15 @@ func (a *Admin) CheckParityRemoval(ctx context.Context) error {
 	return nil
 }
 
+// estimateParityShare returns the expected parity over the bytes of the documents. No stripe spans groups, so each group with a document has a partial one.
+func (s *Survey) estimateParityShare() float64 {
+	var documentCount, occupiedGroupCount int64
+	for index := range s.Groups {
+		documentCount, occupiedGroupCount = documentCount+s.Groups[index].ObjectCount, occupiedGroupCount+min(s.Groups[index].ObjectCount, 1)
+	}
+	return largeGroupParityShare + (singleDocumentParityCount-largeGroupParityShare)*float64(occupiedGroupCount)/float64(max(documentCount, 1))
+}
+
 // listParityShortages returns the reasons for which the parity that an upgrade starts would not fit. Every peer counts as upgraded.
 func (s *Survey) listParityShortages() []string {
 	shortages := []string{}
@@ -116,11 +129,12 @@ func (s *Survey) listParityShortages() []string {
 		return shortages
 	}
 	usedBytes, storage := s.measureStorage()
-	if required, allowed := parityStorageFactor*usedBytes, placement.MaxStoredShare*storage; required > allowed {
+	parityShare := s.estimateParityShare()
+	if required, allowed := (1+parityShare)*usedBytes, placement.MaxStoredShare*storage; required > allowed {
 		shortages = append(shortages, fmt.Sprintf("documents and parity need about %s, and may fill %s, which is two thirds of the peers' storage; some documents would stay unprotected",
 			units.Size(required), units.Size(allowed)))
 	}
-	if shortest := s.getShortestEpoch(parityStorageFactor - 1); shortest > s.Status.GetEpoch() {
+	if shortest := s.getShortestEpoch(parityShare); shortest > s.Status.GetEpoch() {
 		shortages = append(shortages, fmt.Sprintf("the uplinks need an epoch of %s to move documents and parity, and the epoch is %s; parity would be late", shortest, s.Status.GetEpoch()))
 	}
 	return shortages

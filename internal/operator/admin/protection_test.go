@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -63,6 +64,19 @@ func TestUpgradeSaysWhyParityDoesNotFit(t *testing.T) {
 		shortages := survey.listParityShortages()
 		if len(shortages) != countIf(test.expectedText != "") || !strings.Contains(strings.Join(shortages, ""), test.expectedText) {
 			t.Errorf("%s: the shortages are %q, expected %q", name, shortages, test.expectedText)
+		}
+	}
+}
+
+func TestUpgradeCountsThePartialStripeOfEachGroup(t *testing.T) {
+	for groupCount, expectedCount := range map[int]int{1: 0, 50: 1} {
+		survey := Survey{
+			Status: Status{Settings: Settings{Parity: ParityOn}},
+			Peers:  []Peer{{IsAccepting: true, ByteCount: 15e6, availableByteCount: 85e6}},
+			Groups: slices.Repeat([]Group{{ObjectCount: int64(100 / groupCount)}}, groupCount),
+		}
+		if shortages := survey.listParityShortages(); len(shortages) != expectedCount {
+			t.Errorf("100 documents in %d groups have the shortages %q, expected %d", groupCount, shortages, expectedCount)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -26,7 +27,7 @@ func (a *Admin) RevokeAbsentPeers(ctx context.Context, duration time.Duration, i
 		return nil, err
 	}
 	if !isForced {
-		if use := sweep.describePeerUse(selection); use != "" {
+		if use := cmp.Or(sweep.describePeerUse(selection), sweep.describeFormerCopyUse(ids, a.isRetiredPeer)); use != "" {
 			return nil, fmt.Errorf("%w, because %s: pass --force if the %d absent peers are gone for good", ErrPeerInUse, use, len(ids))
 		}
 		if err := a.drainPeers(ctx, selection); err != nil {
@@ -49,6 +50,17 @@ func (a *Admin) RevokeAbsentPeers(ctx context.Context, duration time.Duration, i
 		return revocations, nil
 	}
 	return revocations, a.checkRevokedLoads(ctx, ids)
+}
+
+// describeFormerCopyUse returns why one of the absent ids may have the last copy of a document, or the empty string.
+func (s *groupSweep) describeFormerCopyUse(ids []protocol.PeerID, isRetired func(protocol.PeerID) bool) string {
+	index := slices.IndexFunc(ids, func(id protocol.PeerID) bool { return s.loads[id].rebuiltCount > 0 })
+	for holder, load := range s.loads {
+		if index >= 0 && (load.lostCount > 0 || isRetired(holder) && load.objectCount > load.decodableCount) {
+			return fmt.Sprintf("peer %s has former copies of rebuilt documents, which may be the last copies of unreadable ones", ids[index])
+		}
+	}
+	return ""
 }
 
 // getEarliestTime returns the earlier of localTime and the median of the leaders' clocks.

@@ -10,6 +10,7 @@ import (
 
 	"custody/internal/base/concurrency"
 	"custody/internal/base/units"
+	"custody/internal/core/placement"
 	"custody/internal/protocol"
 )
 
@@ -43,11 +44,14 @@ func (a *Admin) chooseSalvageReceiver(ctx context.Context, source, requested pro
 		} else if len(sample) == 0 {
 			continue
 		}
-		byteCount, maxHoldDuration := sweep.loads[source].byteCount, a.GetSettings().GetEpoch()+protocol.GracePeriod
+		load := sweep.loads[source]
+		byteCount, maxHoldDuration := load.byteCount+load.parityByteCount, a.GetSettings().GetEpoch()+protocol.GracePeriod
 		getUplink := func(id protocol.PeerID) float64 { return cmp.Or(float64(statuses[id].Holder.UplinkLimit), math.Inf(1)) }
 		getCapacity := func(id protocol.PeerID) int64 {
 			holder := &statuses[id].Holder
-			return int64(min(float64(min(byteCount, holder.AvailableByteCount)), max(getUplink(id)*maxHoldDuration.Seconds()-float64(holder.ByteCount), 0)))
+			documentSize, paritySize := measureSalvageSpace(holder, load)
+			// Parity has no deadline that a slow uplink would break.
+			return int64(min(float64(documentSize), max(getUplink(id)*maxHoldDuration.Seconds()-float64(holder.ByteCount), 0))) + paritySize
 		}
 		// An unknown uplink is zero, and loses a tie, because its capacity is only assumed.
 		best := slices.MaxFunc(sample, func(left, right protocol.PeerID) int {
@@ -63,6 +67,13 @@ func (a *Admin) chooseSalvageReceiver(ctx context.Context, source, requested pro
 		return 0, protocol.NewError(protocol.CodeNoReceiver, "receiver %s is not a dialable peer that answers and accepts documents: see 'custody peers'", requested)
 	}
 	return 0, protocol.NewError(protocol.CodeNoReceiver, "no dialable peer answers and accepts documents: see 'custody peers'")
+}
+
+// measureSalvageSpace returns the bytes of the documents and of the parity in load that fit on a receiver.
+func measureSalvageSpace(receiver *protocol.HolderCounters, load holderLoad) (documentSize, paritySize int64) {
+	documentSize = min(load.byteCount, receiver.AvailableByteCount)
+	reservedSize := int64((1 - placement.MaxParityShare) * (float64(receiver.AvailableByteCount) + float64(receiver.ByteCount)))
+	return documentSize, min(load.parityByteCount, max(receiver.AvailableByteCount-documentSize-reservedSize, 0))
 }
 
 func (a *Admin) surveySalvage(ctx context.Context, receivers []protocol.PeerID) (sweep *groupSweep, statuses map[protocol.PeerID]*protocol.PeerStatus, err error) {
@@ -88,8 +99,11 @@ func (a *Admin) describeReceiverFault(ctx context.Context, source, receiver prot
 	case slices.ContainsFunc(sweep.transfers, func(pending Transfer) bool { return pending.Sender == source }):
 	case status.RefusalReason != protocol.RefusalNone:
 		return fmt.Sprintf("receiver %s accepts nothing (%s)", receiver, status.RefusalReason)
-	case status.Holder.AvailableByteCount < sweep.loads[source].byteCount:
-		return fmt.Sprintf("receiver %s has only %s free", receiver, units.Size(status.Holder.AvailableByteCount))
+	default:
+		load := sweep.loads[source]
+		if documentSize, paritySize := measureSalvageSpace(&status.Holder, load); documentSize < load.byteCount || paritySize < load.parityByteCount {
+			return fmt.Sprintf("receiver %s has only %s free", receiver, units.Size(status.Holder.AvailableByteCount))
+		}
 	}
 	return ""
 }

@@ -9,6 +9,7 @@ import (
 	"custody/internal/base/health"
 	"custody/internal/base/units"
 	"custody/internal/core/directory"
+	"custody/internal/core/placement"
 	"custody/internal/protocol"
 )
 
@@ -32,9 +33,10 @@ type Upgrade struct {
 	// which an earlier release has not recorded. See journal/seats.md.
 	KeepsWitnessCount bool `json:"-"`
 
-	requiredPeerCount  int
-	movedByteCount     int64 // On OutdatedPeers.
-	availableByteCount int64 // On the upgraded peers that accept copies.
+	requiredPeerCount int
+	movedByteCount    int64 // On OutdatedPeers.
+	// keptByteCount and storage are the documents and the storage of the upgraded peers that accept copies, as in measureStorage.
+	keptByteCount, storage float64
 }
 
 // PlanUpgrade surveys the archive, and changes nothing.
@@ -63,7 +65,7 @@ func (s *Survey) planUpgrade() *Upgrade {
 			upgrade.movedByteCount += peer.ByteCount
 		case peer.State == StateActive && peer.Reason.DescribeFault() == "":
 			upgrade.ReadyPeerCount += countIf(peer.IsDialable)
-			upgrade.availableByteCount += peer.availableByteCount
+			upgrade.keptByteCount, upgrade.storage = upgrade.keptByteCount+float64(peer.ByteCount), upgrade.storage+peer.getStorage()
 		}
 	}
 	return upgrade
@@ -81,14 +83,16 @@ func countPendingGroups(groups []Group, version protocol.FormatVersion) int {
 
 // CheckFeasibility returns an error unless the upgraded peers can take over the replicas and copies of the others.
 func (u *Upgrade) CheckFeasibility() error {
+	space := max(placement.MaxStoredShare*u.storage-u.keptByteCount, 0)
 	switch {
 	case len(u.OutdatedPeers) == 0:
 		return nil
 	case u.ReadyPeerCount < u.requiredPeerCount:
 		return fmt.Errorf("%w: %d upgraded peers are dialable and in service, expected at least %d, because each group needs its witnesses and %d other holders",
 			ErrTooFewUpgradedPeers, u.ReadyPeerCount, u.requiredPeerCount, minHolderCount)
-	case u.availableByteCount < u.movedByteCount:
-		return fmt.Errorf("%w: they have space for %s, and the others hold %s", ErrTooFewUpgradedPeers, units.Size(u.availableByteCount), units.Size(u.movedByteCount))
+	case space < float64(u.movedByteCount):
+		return fmt.Errorf("%w: they have space for %s within the two thirds of their storage that stores may fill, and the others hold %s",
+			ErrTooFewUpgradedPeers, units.Size(space), units.Size(u.movedByteCount))
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestUpgradeNeedsEnoughUpgradedPeers(t *testing.T) {
-	ready := Peer{Address: "a.invalid:1", State: StateActive, IsDialable: true, FormatVersion: protocol.NewestFormat, availableByteCount: 10}
+	ready := Peer{Address: "a.invalid:1", State: StateActive, IsDialable: true, FormatVersion: protocol.NewestFormat, availableByteCount: 16}
 	changePeer := func(change func(*Peer)) Peer {
 		changed := ready
 		change(&changed)
@@ -28,6 +28,7 @@ func TestUpgradeNeedsEnoughUpgradedPeers(t *testing.T) {
 		"leaving":          {[]Peer{outdated, changePeer(func(peer *Peer) { peer.State = StateLeaving })}, false},
 		"faulty":           {[]Peer{outdated, changePeer(func(peer *Peer) { peer.Reason = protocol.RefusalDamagedDisk })}, false},
 		"too little space": {[]Peer{outdated, changePeer(func(peer *Peer) { peer.availableByteCount = 9 })}, false},
+		"above two thirds": {[]Peer{outdated, changePeer(func(peer *Peer) { peer.ByteCount = 20 })}, false},
 		"outdated, left":   {[]Peer{changePeer(func(peer *Peer) { peer.FormatVersion, peer.State = protocol.FormatBase, StateLeft })}, true},
 	} {
 		survey := &Survey{witnessCount: 3, Peers: append(slices.Repeat([]Peer{ready}, 4), testCase.others...)}

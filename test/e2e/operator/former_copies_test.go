@@ -1,7 +1,9 @@
 package operator
 
 import (
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"custody/internal/operator/admin"
@@ -34,6 +36,42 @@ func TestRevokeAbsentForKeepsTheRecordOfAFormerHolder(t *testing.T) {
 	if report := testcluster.ParseJSON[admin.AuditReport](cluster.RunCommand("audit", "--json")); !slices.Equal(report.UnsafePeers, []protocol.PeerID{former.ID}) {
 		t.Errorf("the audit is %+v, expected peer %s as unsafe", report, former.ID)
 	}
+}
+
+func TestListingOfAFormerHolderCountsWhatItOmits(t *testing.T) {
+	t.Parallel()
+	cluster, former := startWithFormerHolder(t)
+	harness.ExpectOutputText(t, cluster.RunCommand("ls", "--holder", former.ID.String()).ExpectExitCode(4).Stderr, "omits 1 documents that were rebuilt")
+	harness.ExpectOutputText(t, cluster.RunCommand("ls", "--holder", cluster.GetHolder("papers/a").ID.String()).ExpectExitCode(0).Stdout, "papers/a")
+}
+
+func TestDocumentWithAFormerCopyWaitsForThatPeer(t *testing.T) {
+	t.Parallel()
+	cluster, former := startWithFormerHolder(t)
+	var seizedIDs []string
+	for _, peer := range harness.ListNonWitnesses(cluster) {
+		if peer != former {
+			peer.Kill()
+			seizedIDs = append(seizedIDs, peer.ID.String())
+		}
+	}
+	losses := harness.RunReportCommand[admin.Losses](t, cluster, 0, "recover", "--seized", harness.WriteInputFile(t, "seized", strings.Join(seizedIDs, "\n")))
+	if len(losses.Waiting) != 1 || len(losses.Lost) != 0 {
+		t.Errorf("the losses are %+v, expected only a waiting document", losses)
+	}
+}
+
+func TestSalvageRefusesAReceiverWithoutSpaceForParity(t *testing.T) {
+	t.Parallel()
+	cluster := startWithOneStripe(t, testcluster.Options{PeerCount: 9}, 2<<20)
+	counts := countShardsOnDisks(t, cluster)
+	source := listWorstLosses(counts, cluster.GetHolder("papers/a"))[1]
+	harness.KillEachPeer(slices.Collect(maps.Keys(counts))) // No fill can replace the parity of source.
+	cluster.RunCommand("revoke", "--force", source.ID.String()).ExpectExitCode(0)
+	small := cluster.JoinPeer("--max-storage=1MB")
+	harness.WaitForListedPeer(cluster, small, "the new peer accepts", func(row admin.Peer) bool { return row.IsAccepting })
+	output := cluster.RunCommand("salvage", source.ID.String(), "--receiver", small.ID.String(), "--timeout", "30s")
+	harness.ExpectOutputText(t, output.ExpectExitCode(4).Stderr, "omit --receiver")
 }
 
 func TestRevocationPreviewPromisesNoRebuildOnceParityIsOff(t *testing.T) {
