@@ -20,13 +20,13 @@ func (c *Client) getSettings() (settings directory.Settings) {
 	return settings
 }
 
-// fetchSettings returns settings without HasParityFormat only if the leader of the object's group agrees.
-// The client may have no view yet, or only those of peers whose release lacks that field.
+// fetchSettings returns settings without parity only if the leader of the object's group agrees.
+// The client may have no view yet, one from before parity=on, or only those of peers whose release lacks HasParityFormat.
 func (c *Client) fetchSettings(ctx context.Context, object ObjectID) (directory.Settings, error) {
 	if _, err := awaitValue(ctx, c, c.connected); err != nil {
 		return directory.Settings{}, err
 	}
-	if settings := c.getSettings(); settings.HasParityFormat {
+	if settings := c.getSettings(); settings.UsesParity() {
 		return settings, nil
 	}
 	view, err := callLeader[*protocol.View](ctx, c, object.GetGroup(c.groupCount), &protocol.GetView{OmitsContacts: true}, &protocol.GetRecord{Object: object})

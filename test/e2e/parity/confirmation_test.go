@@ -357,6 +357,19 @@ func TestAbsentPeersDoNotWaiveTheWait(t *testing.T) {
 	harness.ExpectOutputText(t, harness.WaitForExitCode(t, cluster, 0, "import", filepath.Dir(path), "bucket").Stdout, "1 unchanged")
 }
 
+func TestRunningClientWaitsOnceParityIsOn(t *testing.T) {
+	t.Parallel()
+	a := startConfirmationArchive(t)
+	a.RunCommand("settings", "set", "parity=off").ExpectExitCode(0)
+	archive := a.OpenClient(a.GetClientProfilePath(), client.Options{Timeout: shortTimeout})
+	testassert.RequireValue(harness.PutText(t.Context(), archive, "bucket/before", letterText, client.PutOptions{}))
+	a.blockParity()
+	a.RunCommand("settings", "set", "parity=on").ExpectExitCode(0)
+	if _, err := harness.PutText(t.Context(), archive, "bucket/after", letterText, client.PutOptions{}); !errors.Is(err, client.ErrUnconfirmed) {
+		t.Errorf("a put without parity returned %v, expected ErrUnconfirmed", err)
+	}
+}
+
 func TestBulkWriterFillsItsStripes(t *testing.T) {
 	t.Parallel()
 	a, documents := startConfirmationArchive(t), testcluster.GenerateDocuments("bucket", 6000, 100)
