@@ -27,6 +27,12 @@ A member beside the row of its own slot counts as one spare shard for a handoff,
 - **Every stripe may restrict its members.** On 18 simulated homes with mixed uplinks, 3,258 of 17,730 handoffs were refused for stripes that were not yet established, and went to slower peers. The longest hold of five seeds rose from 71 to 86 s to 89 to 116 s. Only an established stripe now restricts a document, and six seeds give 74 to 88 s.
 - **The exact measure makes "established" unnecessary.** A stripe whose rows are all on an encoder other than the holder already survives any one peer, so a store could be confirmed a handoff earlier. That is left for the work on the latency of stores.
 
+## Open
+
+With one or two holders present, P5 and the tolerance contradict each other: a document must leave, and every receiver makes itself fatal. P5 wins, as does a clean stop. On 12 peers with five or six of seven holders stopped,
+the loss of a remaining one cost 5 to 119 documents in 5 of 9 runs. Peers that were killed instead lost nothing. A fix would count such a receiver as ineligible, and let a stopping peer exit with those documents.
+It needs a level that checks only the remaining shards, since every level now also checks the available ones, which such a night has already exhausted.
+
 ## Cost
 
 `EPOCH=60s benchmarks/dense/measure.sh 340000 5s --warmup 15s --duration 15s` on a quiet 32-core machine, three runs each, alternating with `ba9d0474`. The candidate also has the wait for parity and the bound on disks.

@@ -1,12 +1,14 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/core/repairplan"
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 // Each of 15 holders is in five or six placement classes, so two of them could have 12 shards of a stripe.
@@ -74,4 +76,25 @@ func TestOneFullPeerAmongBusyOnesIsNoLackOfSpace(t *testing.T) {
 			c.RunFor(time.Second)
 		}
 	})
+}
+
+// P5 sends the documents to the last running holder, although their stripes then need that one disk.
+func TestKnownIssueHandoffToTheLastHolderMakesItsLossFatal(t *testing.T) {
+	t.Parallel()
+	var violation error
+	size := shape{Parity: true, peerCount: 12, witnessCount: 5, groupCount: 1, objectCount: 128, clientCount: 1, epoch: 10 * time.Second}
+	runOneSeed(t, size, func(c *cluster) {
+		c.loadProtectedObjects(smallObjectSize)
+		holders := c.drawHolders(size.peerCount - size.witnessCount)
+		for _, holder := range holders[1:] {
+			c.stopHosts([]*host{holder}, 2*defaultStopTimeout)
+		}
+		for stripe := range c.getStripeTable().IterateStripes(0) {
+			others := slices.DeleteFunc(c.listShardHolders(stripe), func(h *host) bool { return h == holders[0] })
+			if len(others) < stripe.ColumnSlots.CountSlots() {
+				violation = fmt.Errorf("stripe %d has %d shards off the last holder, expected at least %d", stripe.ID, len(others), stripe.ColumnSlots.CountSlots())
+			}
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
 }
