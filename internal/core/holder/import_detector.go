@@ -3,7 +3,7 @@ package holder
 import "custody/internal/core/reactor"
 
 // minImportObjectCount objects in stores of several are a bulk load. Concurrent writes also share a store now and then.
-const minImportObjectCount = 32
+const minImportObjectCount = 16
 
 // importDetector tells a bulk load from ordinary writes. The zero value has seen no store.
 type importDetector struct {
