@@ -30,10 +30,15 @@ func (t *Table) SetPolicy(policy protocol.ParityPolicy) {
 	t.revision++
 }
 
-// getTargetMargin returns what an entry must leave to the members of s. Only an established stripe has been reported as protection.
+// mayHaveProtected reports whether s may have been reported as protection. A lost majority may have established a stripe of its generation.
+func (g Guard) mayHaveProtected(s *Stripe) bool {
+	return s.IsEstablished || protocol.Position(s.Created).GetGeneration() < g.table.ledger.GetApplied().GetGeneration()
+}
+
+// getTargetMargin returns what an entry must leave to the members of s.
 // An archive that is too small for a target still reports it, and so keeps a tolerance of 1.
 func (g Guard) getTargetMargin(s *Stripe) margin {
-	if !s.IsEstablished {
+	if !g.mayHaveProtected(s) {
 		return readableMargin
 	}
 	return margin{max(g.table.policy.TargetTolerance, 1), 1, noLimit, noLimit}
@@ -122,7 +127,7 @@ func (g Guard) isReleasable(row *records.Object, isEvacuation, mayLackMembers bo
 		return true
 	case mayLackMembers:
 		return false
-	case isEvacuation || g.table.policy.TargetTolerance == 0 || !s.IsEstablished:
+	case isEvacuation || g.table.policy.TargetTolerance == 0 || !g.mayHaveProtected(s):
 		limit = readableMargin
 	}
 	return g.admitsRemoval(s, getShardBit(row.Label.Object), limit)
