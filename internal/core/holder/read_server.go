@@ -221,7 +221,11 @@ func (s *ReadServer) measureUsage() {
 	})
 }
 
+// refuseRead reports no overload while the disk hangs. The reads that fill the slots then never end, and a reader does not decode beside an overload.
 func (s *ReadServer) refuseRead(cause error, respond ReadResponder, done func(ReadDelivery)) {
+	if code := protocol.GetCode(cause); (code == protocol.CodeOverloaded || code == protocol.CodeObjectBusy) && s.getRecord().Fault == protocol.RefusalHungDisk {
+		cause = protocol.NewError(protocol.CodeUnreachable, "the disk of peer %s does not answer", s.reactor.Self)
+	}
 	s.counters.RefusedCount++
 	respond(ReadAnswer{Refusal: protocol.ConvertError(cause)}, done)
 }
