@@ -413,6 +413,8 @@ type HolderLoad struct {
 	RestingByteCount int64
 	// LastRebuild is that of the FormerHolder of RebuiltCount.
 	LastRebuild Position
+	// AwaitingShardsCount is the number of documents whose copy is damaged or on a retired holder, and that decode only once absent peers return.
+	AwaitingShardsCount int64
 }
 
 // TransferStatus describes a pending transfer.

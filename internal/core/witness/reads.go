@@ -124,7 +124,9 @@ func (r *reader) listUnreadableRecords(query *protocol.ListRecords) *protocol.Re
 func (r *reader) getGroupStatus(caller protocol.Caller, query *protocol.GetGroupStatus) *protocol.GroupStatus {
 	status := r.leader.GetLedger().GetStatus(query, r.reactor.Clock.GetWallTime(), r.table.Orders.GetSettings().Epoch+protocol.GracePeriod)
 	status.Term, status.Chunks = r.leader.GetTerm(), r.leader.GetLedger().GetUploads().GetStatus()
-	r.leader.GetLedger().GetStripes().CompleteStatus(status, query.IncludeHolders, stripes.NewExclusion(r.listExcludedHolders(caller, query.ExcludedHolders)))
+	excluded := stripes.NewExclusion(r.listExcludedHolders(caller, query.ExcludedHolders))
+	r.leader.GetLedger().GetStripes().CompleteStatus(status, query.IncludeHolders, excluded)
+	r.countAwaitingDocuments(status.Holders, excluded)
 	for index, load := range status.Holders {
 		if caller.Role == protocol.RoleAdministrator && r.table.Peers.IsAbsent(load.Holder) {
 			record, _ := r.table.Peers.GetPeer(load.Holder)

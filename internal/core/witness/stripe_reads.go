@@ -6,6 +6,7 @@ import (
 	"custody/internal/core/directory"
 	"custody/internal/core/ledger"
 	"custody/internal/core/ledger/records"
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/protocol"
 )
 
@@ -21,13 +22,38 @@ func (r *reader) getStripes(id protocol.ObjectID) protocol.Message {
 		return err
 	}
 	reply := &protocol.ObjectStripes{Record: record, Stripes: state.GetStripes().ListLayouts(id)}
-	reply.MayBecomeDecodable = state.GetStripes().IsDecodableFrom(state.GetRecords().FindObject(id), func(shard *records.Object) bool {
-		return shard.Damage == protocol.CodeOK && !r.table.Peers.IsRetired(state.GetRecords().GetHolder(shard))
-	})
+	reply.MayBecomeDecodable = state.GetStripes().IsDecodableFrom(state.GetRecords().FindObject(id), r.mayReturn)
 	for index := range reply.Stripes {
 		completeLayout(r.table.Peers, &reply.Stripes[index], func(shard protocol.ObjectID) bool { return shard == id })
 	}
 	return reply
+}
+
+// mayReturn reports whether a copy is undamaged, and on a peer that is not retired.
+func (r *reader) mayReturn(shard *records.Object) bool {
+	return shard.Damage == protocol.CodeOK && !r.table.Peers.IsRetired(r.leader.GetLedger().GetRecords().GetHolder(shard))
+}
+
+// countAwaitingDocuments sets AwaitingShardsCount in loads. It reads the records only if some copy is damaged or on a retired holder.
+func (r *reader) countAwaitingDocuments(loads []protocol.HolderLoad, excluded stripes.Exclusion) {
+	table, stored, affected := r.leader.GetLedger().GetStripes(), r.leader.GetLedger().GetRecords(), map[protocol.PeerID]*protocol.HolderLoad{}
+	for index, load := range loads {
+		if load.DamagedCount > 0 || load.ObjectCount > 0 && r.table.Peers.IsRetired(load.Holder) {
+			affected[load.Holder] = &loads[index]
+		}
+	}
+	if len(affected) == 0 || table.GetStripeCount() == 0 {
+		return
+	}
+	isAvailable := func(shard *records.Object) bool {
+		return table.GetAvailability(shard) == stripes.Available && !excluded[stored.GetHolder(shard)]
+	}
+	for document := range stored.IterateObjectsOf(func(holder protocol.PeerID) bool { return affected[holder] != nil }) {
+		isGone := !document.Label.Object.IsParity() && document.Damage != protocol.CodeUnrecovered && !r.mayReturn(document)
+		if isGone && !table.IsDecodableFrom(document, isAvailable) && table.IsDecodableFrom(document, r.mayReturn) {
+			affected[stored.GetHolder(document)].AwaitingShardsCount++
+		}
+	}
 }
 
 func (r *reader) getDerivation(encoder protocol.PeerID, transfer protocol.TransferID) protocol.Message {

@@ -143,6 +143,7 @@ type audit struct {
 	rebuiltGroups    concurrentSet[protocol.GroupID]
 	unlistedPeers    concurrentSet[protocol.PeerID]
 	unsafePeers      concurrentSet[protocol.PeerID]
+	awaitingGroups   sync.Map // Its keys are the groups with a protocol.HolderLoad.AwaitingShardsCount.
 
 	mutex  sync.Mutex
 	report AuditReport
@@ -195,14 +196,25 @@ func (r *audit) addFindings(kind FindingKind, group protocol.GroupID, peer proto
 }
 
 // addUnansweredCopy reports a copy whose holder is unreachable or retired, unless nothing depends on that copy. The leader replaces parity by itself.
-func (r *audit) addUnansweredCopy(kind FindingKind, group protocol.GroupID, holder protocol.PeerID, ref protocol.CopyRef, isDecodable bool) {
+func (r *audit) addUnansweredCopy(ctx context.Context, kind FindingKind, group protocol.GroupID, holder protocol.PeerID, ref protocol.CopyRef, isDecodable bool) {
 	switch {
 	case ref.Object.IsParity():
 	case isDecodable:
 		r.addToCount(&r.report.DecodableCount, countIf(!sealing.IsBucketMarker(ref.Object)))
+	case kind == FindingLost && r.isAwaitingShards(ctx, group, ref.Object):
+		r.addFindings(FindingStranded, group, holder, ref)
 	default:
 		r.addFindings(kind, group, holder, ref)
 	}
+}
+
+// isAwaitingShards reports whether absent peers may have the shards of a document. Without an answer it must not count as lost.
+func (r *audit) isAwaitingShards(ctx context.Context, group protocol.GroupID, id protocol.ObjectID) bool {
+	if _, isAwaiting := r.awaitingGroups.Load(group); !isAwaiting {
+		return false
+	}
+	answer, err := callGroup[*protocol.ObjectStripes](ctx, r.admin, group, &protocol.GetStripes{Object: id})
+	return err != nil || answer.MayBecomeDecodable
 }
 
 // addToCount takes a field of the report.

@@ -54,11 +54,14 @@ func (r *audit) recordMajorityLoss(group protocol.GroupID, err error) error {
 
 // checkGroup checks every record of a group. It measures hold duration on the leader's clock, as read before the listing.
 func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
-	status, err := callGroup[*protocol.GroupStatus](ctx, r.admin, group, &protocol.GetGroupStatus{IncludeHolders: true})
+	status, err := callGroup[*protocol.GroupStatus](ctx, r.admin, group, &protocol.GetGroupStatus{IncludeHolders: true, ExcludedHolders: r.silentPeers})
 	if err != nil {
 		return err
 	}
 	for _, load := range status.Holders {
+		if load.AwaitingShardsCount > 0 {
+			r.awaitingGroups.Store(group, nil)
+		}
 		// The disk of a holder that answers is checked itself.
 		if load.RebuiltCount > 0 && (r.isInitiallyUnreachable(load.Holder) || r.admin.isRetiredPeer(load.Holder)) {
 			r.unsafePeers.addElement(load.Holder)
@@ -201,7 +204,7 @@ func (r *audit) checkWindow(ctx context.Context, group protocol.GroupID, window 
 			return r.followAbsentCopies(ctx, group, holder, probe, expected.isUndecodable, maxFollowCount)
 		}
 		for _, ref := range probe.unanswered {
-			r.addUnansweredCopy(classifyUnansweredCopy(wasRetired, expected.isMarkedMissing[ref]), group, holder, ref, !expected.isUndecodable[ref])
+			r.addUnansweredCopy(ctx, classifyUnansweredCopy(wasRetired, expected.isMarkedMissing[ref]), group, holder, ref, !expected.isUndecodable[ref])
 		}
 		return nil
 	})
@@ -239,7 +242,7 @@ func (r *audit) followAbsentCopies(
 		case record == nil:
 		case record.Label.Transfer == absent[index].Transfer && index >= len(probe.absent):
 			isDecodable := record.IsDecodable && !isUndecodable[absent[index]] // Only the listing has excluded the silent peers.
-			r.addUnansweredCopy(classifyUnansweredCopy(isRetired, record.Damage == protocol.CodeMissing), group, holder, absent[index], isDecodable)
+			r.addUnansweredCopy(ctx, classifyUnansweredCopy(isRetired, record.Damage == protocol.CodeMissing), group, holder, absent[index], isDecodable)
 		case record.Label.Transfer == absent[index].Transfer && slices.Contains(probe.corrupt, absent[index]):
 			r.addFindings(FindingCorrupt, group, holder, absent[index])
 		case record.Label.Transfer == absent[index].Transfer:

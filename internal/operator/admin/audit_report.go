@@ -13,7 +13,7 @@ const (
 	FindingCorrupt     FindingKind = "corrupt"      // The recognized holder reported that the copy fails verification.
 	FindingDuplicate   FindingKind = "duplicate"    // A copy that is neither current nor pending outlasted the recheck.
 	FindingOverdue     FindingKind = "overdue"      // A reachable holder has kept the object past epoch + 60 s while rotation is on.
-	FindingStranded    FindingKind = "stranded"     // The recognized holder did not reply, or its disk failed a read, and parity cannot decode the document.
+	FindingStranded    FindingKind = "stranded"     // The recognized holder did not reply, or its disk failed a read, and parity cannot decode the document, or only once absent peers return.
 	FindingLost        FindingKind = "lost"         // The recognized holder was revoked or has left, and parity cannot decode the document.
 	FindingUndecided   FindingKind = "undecided"    // The copy's group has no status for it, as during a recovery.
 	FindingWrongStripe FindingKind = "wrong_stripe" // The document decodes from its stripe to a wrong digest.

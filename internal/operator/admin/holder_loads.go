@@ -14,6 +14,7 @@ type holderLoad struct {
 	lostCount int64
 	// These are the parts of objectCount and of damagedCount that parity decodes without this holder.
 	decodableCount, decodableDamagedCount int64
+	awaitingShardsCount                   int64 // As in protocol.HolderLoad.
 	// objectCount and byteCount exclude parity.
 	parityCount, parityByteCount int64
 	restingByteCount             int64 // As in protocol.HolderLoad.
@@ -44,6 +45,7 @@ func (h holderLoad) addGroupLoad(load protocol.HolderLoad, isRecovering bool) ho
 	h.damagedCount += load.DamagedCount
 	h.decodableCount += load.ObjectCount - load.UndecodableCount
 	h.decodableDamagedCount += load.DecodableDamagedCount
+	h.awaitingShardsCount += load.AwaitingShardsCount
 	h.parityCount += load.ParityCount
 	h.parityByteCount += load.ParityByteCount
 	h.rebuiltCount += load.RebuiltCount
@@ -92,6 +94,8 @@ func (s *Survey) addHolderLoads(loads map[protocol.PeerID]holderLoad) {
 		default:
 			peer.StrandedCount = dependentCount
 		}
+		awaitingCount := min(load.awaitingShardsCount, peer.LostCount)
+		peer.LostCount, peer.StrandedCount = peer.LostCount-awaitingCount, peer.StrandedCount+awaitingCount
 		s.Status.DecodableCount += peer.DecodableCount
 		s.Status.LostCount += peer.LostCount
 		s.Status.StrandedCount += peer.StrandedCount
