@@ -34,6 +34,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Planning stripes and repairs](repair-planning.md)
 - [Early stripes](early-stripes.md)
 - [The encoder](parity-encoder.md)
+- [An oracle for the tolerance of stripes](tolerance-oracle.md)
 - [The timeout of an encoder](encoder-timeout.md)
 - [Placement classes](placement-classes.md)
 - [A read races its holder against a decoder](decoding-reads.md)

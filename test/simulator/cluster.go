@@ -15,6 +15,8 @@
 //   - A spare copy remains after the faults, if it may be the last one: it is a kept version, its label was unreadable during
 //     a recovery, or both it and the recorded copy are damaged.
 //   - A spare copy remains during a fault, if a later fault or change of witnesses cut its peer off from the group.
+//   - An entry lowers a tolerance, if it takes one of the ways out of T2, is a handoff, reveals a write of an earlier generation,
+//     or changes a stripe on which no claim has rested. A shard counts until its group is told of its loss.
 //   - A copy is late during a fault, if its holder's uplink needs over 30 s for what it holds and for its first stream
 //     to each failing receiver. The excess is added to the limit.
 package simulator

@@ -75,6 +75,7 @@ type groupState struct {
 	// replacedCopies has the records of a generation that continued beside its successor, as of replacedPosition.
 	replacedCopies   map[protocol.ObjectID]protocol.CopyRef
 	replacedPosition protocol.Position
+	facts            *groupFacts // Nil unless the oracle measures the tolerance.
 }
 
 type appliedState struct {
@@ -172,6 +173,7 @@ func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger
 	}
 	o.observeDeletes()
 	o.observeStripes(state)
+	o.observeTolerance(state)
 	if state.position.GetGeneration() > 0 {
 		o.checkRecoveredGroup(state)
 		state.handoffCount = getHandoffCount(applied)

@@ -13,7 +13,7 @@ import (
 // maxAuditedObjectCount bounds the archives in which the oracle reads every stripe after every entry.
 const maxAuditedObjectCount = 64
 
-// parityOracle checks the invariants E1 to E6 of docs/parity.md. It counts shards itself, and trusts no health that the ledger computes.
+// parityOracle checks the invariants E1 to E6 of docs/parity.md, except E5, which toleranceOracle checks.
 type parityOracle struct {
 	// members has the documents that were in an encoded stripe in the previous state of their group.
 	members map[protocol.ObjectID]*memberState
@@ -23,12 +23,14 @@ type parityOracle struct {
 	formerCopies map[copyKey]protocol.Generation
 	// witnesses has every peer that a route has named. Such a peer may forward the replies of its group.
 	witnesses map[protocol.PeerID]bool
+	// claimedStripes has each stripe that was the only one of a document while that counted as protected.
+	claimedStripes map[protocol.StripeID]bool
 }
 
 func newParityOracle() parityOracle {
 	return parityOracle{
 		members: map[protocol.ObjectID]*memberState{}, keyOwners: map[protocol.MemberKey]protocol.ObjectID{},
-		formerCopies: map[copyKey]protocol.Generation{}, witnesses: map[protocol.PeerID]bool{},
+		formerCopies: map[copyKey]protocol.Generation{}, witnesses: map[protocol.PeerID]bool{}, claimedStripes: map[protocol.StripeID]bool{},
 	}
 }
 
@@ -41,30 +43,14 @@ func (p *parityOracle) recordWitnesses(route protocol.GroupConfig) {
 func (s shape) isAudited() bool { return s.Parity && s.objectCount <= maxAuditedObjectCount }
 
 type memberState struct {
-	label       protocol.Label
-	generation  protocol.Generation
-	layouts     []protocol.StripeLayout // The newest first.
-	established []protocol.StripeID
+	label      protocol.Label
+	generation protocol.Generation
+	layouts    []protocol.StripeLayout // The newest first.
 }
 
 func (m *memberState) findOwnShard(layout protocol.StripeLayout) protocol.ShardLocation {
 	return layout.Shards[slices.IndexFunc(layout.Shards, func(shard protocol.ShardLocation) bool { return shard.Label.Object == m.label.Object })]
 }
-
-// countSpares counts the shards that isCounted accepts, beyond the columns. The rows on one encoder are one shard.
-func countSpares(layout protocol.StripeLayout, isCounted func(protocol.ShardLocation) bool) int {
-	count, encoders := 0, map[protocol.PeerID]bool{}
-	for _, shard := range layout.Shards {
-		if isCounted(shard) && shard.Label.IsOnEncoder() {
-			encoders[shard.Holder] = true
-		} else if isCounted(shard) {
-			count++
-		}
-	}
-	return count + len(encoders) - layout.ColumnSlots.CountSlots()
-}
-
-func isAvailable(shard protocol.ShardLocation) bool { return !shard.IsUnavailable }
 
 // observeStripes compares the stripes of a group with those of its previous state.
 func (o *oracle) observeStripes(state *groupState) {
@@ -81,9 +67,6 @@ func (o *oracle) observeStripes(state *groupState) {
 		member := &memberState{label: label, generation: generation, layouts: table.ListLayouts(label.Object)}
 		for _, layout := range member.layouts {
 			o.parity.keyOwners[member.findOwnShard(layout).Key] = label.Object
-			if table.FindStripe(layout.ID).IsEstablished {
-				member.established = append(member.established, layout.ID)
-			}
 		}
 		current[label.Object] = member
 	}
@@ -96,54 +79,11 @@ func (o *oracle) observeStripes(state *groupState) {
 		switch {
 		case previous == nil || previous.generation != generation:
 		case next != nil && next.label.Version == previous.label.Version:
-			o.checkLastingProtection(previous, next)
 		case next != nil || !o.objects[id].exists:
 			o.checkErasure(state, previous)
-			if next == nil {
-				o.checkDelete(previous, current)
-			}
 		}
 	}
 	o.checkFormerCopies(state)
-}
-
-// checkLastingProtection checks E5: a version stays in an established stripe, and the successor of a removed one is sound or no weaker.
-func (o *oracle) checkLastingProtection(previous, next *memberState) {
-	if slices.ContainsFunc(o.cluster.hosts, func(h *host) bool { return h.table.Orders.GetSettings().IsParityOff }) {
-		return
-	}
-	getBestSpareCount := func(member *memberState) int {
-		best := -protocol.SlotCount
-		for _, layout := range member.layouts {
-			if slices.Contains(member.established, layout.ID) {
-				best = max(best, countSpares(layout, isAvailable))
-			}
-		}
-		return best
-	}
-	for _, id := range previous.established {
-		if before, after := getBestSpareCount(previous), getBestSpareCount(next); !slices.Contains(next.established, id) && after < min(before, protocol.SpareShardCount-2) {
-			o.cluster.failRun("E5: stripe %s was removed, and document %s has %d spare shards instead of %d", id, next.label.Object, after, before)
-		}
-	}
-}
-
-// checkDelete checks E5: a delete leaves two spare shards to each member that a decodable, established stripe protects.
-func (o *oracle) checkDelete(deleted *memberState, current map[protocol.ObjectID]*memberState) {
-	for _, layout := range deleted.layouts {
-		if !slices.Contains(deleted.established, layout.ID) || deleted.findOwnShard(layout).IsUnavailable || countSpares(layout, isAvailable) < 0 {
-			continue
-		}
-		for _, shard := range layout.Shards {
-			remaining := current[shard.Label.Object]
-			isOverwritten := o.getGroupState(deleted.label.Object).ledger.GetTransfers().HasPendingStore(deleted.label.Object)
-			if remaining != nil && !isOverwritten && !slices.ContainsFunc(remaining.layouts, func(other protocol.StripeLayout) bool {
-				return slices.Contains(remaining.established, other.ID) && countSpares(other, isAvailable) >= 2
-			}) {
-				o.cluster.failRun("E5: the delete of %s leaves document %s fewer than %d spare shards", deleted.label.Object, shard.Label.Object, 2)
-			}
-		}
-	}
 }
 
 // checkErasure checks E2: the entry that ends a version leaves none of its keys in the ledger.

@@ -61,12 +61,13 @@ func (o *oracle) observeAdoption(label protocol.Label) {
 // listIntactCopies returns the intact copies of a label's version on all disks.
 func (c *cluster) listIntactCopies(label protocol.Label) (intact []protocol.CopyRef) {
 	for _, h := range c.hosts {
-		for _, key := range h.disk.listCopyKeys() {
-			if ref := h.disk.copies[key].label.GetRef(); ref.Object == label.Object && ref.Version == label.Version && h.disk.checkCopy(ref) == protocol.CodeOK {
-				intact = append(intact, ref)
+		for _, stored := range h.disk.copies {
+			if stored.label.Version == label.Version && stored.label.Object == label.Object && h.disk.checkCopy(stored.label.GetRef()) == protocol.CodeOK {
+				intact = append(intact, stored.label.GetRef())
 			}
 		}
 	}
+	slices.SortFunc(intact, func(left, right protocol.CopyRef) int { return compareCopyKeys(getCopyKey(left), getCopyKey(right)) })
 	return intact
 }
 

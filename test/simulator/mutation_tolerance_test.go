@@ -1,0 +1,21 @@
+package simulator
+
+// toleranceMutations show that the simulator notices a violation of each of T1 to T3 from the disks.
+var toleranceMutations = []mutation{
+	{
+		name: "T1 claim counts the shards of missing holders", file: "core/ledger/stripes/protection.go", tests: "TestToleranceSeedsOn12Peers",
+		original: "m.excludeHolders(excluded)\n\t\t\tif available", replacement: "m.available = m.remaining\n\t\t\tif available",
+	},
+	{
+		name: "T2 write of an absent member is not checked", file: "core/ledger/stripes/writes.go", tests: "TestToleranceSeedsOn12Peers",
+		original: "g.table.selectRemaining(s)&newShardSet(1<<slot, 0) == 0", replacement: "!s.AvailableMembers.HasSlot(slot)",
+	},
+	{
+		name: "T2 fill replaces every absent row", file: "core/ledger/stripes/removals.go", tests: "TestToleranceSeedsOn20Peers",
+		original: "g.usesFormat1() || replaced == 0 ||", replacement: "true || replaced == 0 ||",
+	},
+	{
+		name: "T3 concentrated shards stay", file: "core/ledger/stripes/dispersal.go", tests: "TestToleranceSeedsOn20Peers",
+		original: "selected&getShardBit(shard.Label.Object) != 0 &&", replacement: "false &&",
+	},
+}
