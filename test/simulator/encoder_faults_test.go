@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/core/holder"
 	"custody/internal/protocol"
 )
 
@@ -67,6 +68,47 @@ func TestFailedEncoderIsReplacedWithinSeconds(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestEncoderThatCannotDialIsReplacedAfterItsCommit(t *testing.T) {
+	t.Parallel()
+	runScript(t, awaitedShape, func(c *cluster) {
+		encoder := c.waitForFirstEncoder(stepCommitSent, c.objects[:1])
+		encoder.blockDialling()
+		encoder.dropsStreams = true
+		c.pollProtection(90*time.Second, c.objects[0])
+	})
+}
+
+func TestFailedRebuildSpendsLittleOfTheBudget(t *testing.T) {
+	t.Parallel()
+	size := encodingShape
+	size.unusedGroupCount, size.epoch = 1000, 10*time.Minute
+	runScript(t, size, func(c *cluster) {
+		c.loadLargeObjects(1 << 20)
+		c.waitForEncodedDocuments(10 * time.Minute)
+		damaged := c.startRebuild()
+		encoder, _ := c.waitForEncoderStep(stepDerivationStarted)
+		encoder.restartPeer()
+		c.waitForRebuiltCopy(30*time.Second, damaged)
+	})
+}
+
+func TestReadDecodesBesideAHolderWhoseHungReadsFillItsSlots(t *testing.T) {
+	t.Parallel()
+	runEncodedScript(t, smallObjectSize, func(c *cluster) {
+		hung, isRefused := c.getHolder(c.objects[0]), false
+		hung.disk.isHung = true
+		for !isRefused {
+			hung.process.Run(func() {
+				hung.node.Reads.ServeRead(&protocol.ReadRequest{Object: c.objects[0]}, func(answer holder.ReadAnswer, _ func(holder.ReadDelivery)) { isRefused = answer.Refusal != nil })
+			})
+		}
+		c.waitForCondition(time.Minute, "the holder announces its fault", func() bool { return hung.node.Holder.GetRefusalReason() == protocol.RefusalHungDisk })
+		c.assertResult(c.readFirstObject(), resultOK)
+		hung.disk.isHung = false
+		hung.restartPeer()
+	})
 }
 
 func TestEncoderTimeoutGrowsWhereEveryDiskIsSlow(t *testing.T) {

@@ -22,6 +22,8 @@ const (
 	maxFailedEncoderCount = 8
 	// minSpaceFailureCount searches in a row show a lack of space, and not one full peer among busy ones.
 	minSpaceFailureCount = 2
+	// minFailurePause is what the first failed transfer in a row costs of the budget.
+	minFailurePause = 2 * time.Second
 	// untilDerivationEnds defers the jobs of a running derivation.
 	untilDerivationEnds = reactor.Instant(math.MaxInt64)
 )
@@ -67,6 +69,7 @@ type derivation struct {
 	transfer   protocol.TransferID
 	// failureCount is the highest of its jobs before this attempt.
 	failureCount int
+	chargedUntil reactor.Instant // The end of its pause of the budget, or zero.
 }
 
 // deriver runs the jobs of the latest plan.
@@ -82,7 +85,9 @@ type deriver struct {
 	nextRetryAt    reactor.Instant // The earliest end of a deferral that no plan has seen yet.
 	budget         repairplan.Budget
 	nextBudgetedAt reactor.Instant
-	failedEncoders []protocol.PeerID // The latest last.
+	// budgetedFailureCount counts the budgeted transfers in a row that have committed nothing.
+	budgetedFailureCount int
+	failedEncoders       []protocol.PeerID // The latest last.
 	// writtenAt has the documents whose write has dropped a new stripe within the last epoch.
 	writtenAt map[protocol.ObjectID]reactor.Instant
 }
@@ -181,6 +186,7 @@ func (d *deriver) startDerivations() {
 		started.admission = started.Jobs[0].GetAdmission()
 		if !started.admission.IsUnbudgeted {
 			d.nextBudgetedAt = now + d.budget.GetPause(started.ReadSize)
+			started.chargedUntil = d.nextBudgetedAt
 		}
 		d.findEncoder(started)
 	}
@@ -312,8 +318,28 @@ func (d *deriver) finishDerivation(ended *derivation) {
 			d.failedEncoders = append(d.failedEncoders[max(len(d.failedEncoders)+1-maxFailedEncoderCount, 0):], ended.encoder)
 		}
 	}
+	d.settleBudget(ended, hasSucceeded)
 	d.getLane(ended.admission).runningCount--
 	d.reactor.Defer(d.startDerivations)
+}
+
+// settleBudget shortens the pause after a derivation that has committed nothing. One without a transfer has read nothing.
+// The leader does not know what another one has read, so its pause grows fourfold with each failure in a row, up to the full one.
+func (d *deriver) settleBudget(ended *derivation, hasSucceeded bool) {
+	var pause time.Duration
+	switch {
+	case ended.chargedUntil == 0:
+		return
+	case hasSucceeded:
+		d.budgetedFailureCount = 0
+		return
+	case ended.transfer != 0:
+		pause = reactor.Backoff{Min: minFailurePause, Max: maxPacedEpoch}.GetDelay(2 * d.budgetedFailureCount)
+		d.budgetedFailureCount++
+	}
+	if d.nextBudgetedAt == ended.chargedUntil {
+		d.nextBudgetedAt = min(d.nextBudgetedAt, d.reactor.GetNow()+pause)
+	}
 }
 
 // isLongMember reports whether a stripe of the member at index would need over half the space of job.
