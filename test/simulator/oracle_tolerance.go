@@ -49,15 +49,20 @@ func (t toleranceOracle) getMark(h *host) (isMissing, isLost bool) {
 	return isMarked, mark.IsLost
 }
 
-// mayRemain accepts a shard that is not proven lost.
+func (t toleranceOracle) isReportedLost(shard shardFacts) bool {
+	_, isLost := t.getMark(shard.holder)
+	return isLost || shard.damage != protocol.CodeOK && shard.damage != protocol.CodeUnrecovered
+}
+
+// mayRemain accepts a shard that is on its disk, or whose loss nobody has reported.
 func (t toleranceOracle) mayRemain(shard shardFacts) bool {
 	_, isLost := t.getMark(shard.holder)
-	return !isLost && (shard.damage == protocol.CodeOK || shard.damage == protocol.CodeUnrecovered)
+	return !t.isReportedLost(shard) || !isLost && shard.isOnDisk()
 }
 
 // doesRemain accepts a shard that is on the disk of an enrolled peer, whether or not that runs or a recovery has heard from it.
 func (t toleranceOracle) doesRemain(shard shardFacts) bool {
-	return t.mayRemain(shard) && shard.isOnDisk() && !t.cluster.isRetired(shard.holder)
+	return !t.isReportedLost(shard) && shard.isOnDisk() && !t.cluster.isRetired(shard.holder)
 }
 
 // mayBeAvailable accepts a shard unless the group has been told that it cannot be read.

@@ -57,6 +57,23 @@ func getLastHorizon(page *protocol.MergeSurvivor) protocol.Position {
 	return slices.Max(append([]protocol.Position{0}, page.RecoveryHorizons...))
 }
 
+// awaitRowHolders has the holders of merged rows asked again. The group could adopt no row before it knew the stripe, and would take them for lost.
+// The last asked peer stays, because the leader resumes only a recovery that has one.
+func (s *State) awaitRowHolders(rows []protocol.Record) {
+	if s.ledger.GetFormat() < protocol.FormatTolerance {
+		return
+	}
+	for index := range rows {
+		row := s.ledger.Records.FindObject(rows[index].Label.Object)
+		if row == nil || row.Damage != protocol.CodeUnrecovered {
+			continue
+		}
+		if askedIndex, isAsked := slices.BinarySearch(s.progress.askedPeers, s.ledger.Records.GetHolder(row)); isAsked && len(s.progress.askedPeers) > 1 {
+			s.progress.askedPeers = slices.Concat(s.progress.askedPeers[:askedIndex], s.progress.askedPeers[askedIndex+1:])
+		}
+	}
+}
+
 // mergePage applies one page. mergeObjects decides the versions in its range, before the page's metadata joins that of the ledger.
 func (s *State) mergePage(page *protocol.MergeSurvivor, mergeObjects func(merged *metadata)) protocol.Message {
 	if refusal := s.checkMerge(page); refusal != nil {
@@ -82,6 +99,7 @@ func (s *State) mergePage(page *protocol.MergeSurvivor, mergeObjects func(merged
 	for _, known := range page.Objects {
 		for index := range known.Stripes {
 			s.ledger.Stripes.MergeStripe(&known.Stripes[index])
+			s.awaitRowHolders(known.Stripes[index].Rows)
 		}
 	}
 	s.ledger.Stripes.MergeFormerHolders(page.FormerHolders)
