@@ -223,7 +223,10 @@ func (o *oracle) observeRecord(record *protocol.Record) *objectState {
 		object.isPresumedMissing = o.getGroupState(key.object).ledger.GetRecovery().IsUnasked(record.GetHolder())
 	}
 	object.isPresumedMissing = object.isPresumedMissing && record.Damage == protocol.CodeMissing && object.record.Label == record.Label
-	if (record.Damage == protocol.CodeMissing || record.Damage == protocol.CodeCorrupt) && !o.lostCopies[key] && o.failedReadCounts[key] < 2 && !object.isPresumedMissing {
+	// A survivor may lack the handoff after which the recorded copy was wiped.
+	isInheritedCopy := protocol.Position(key.transfer).GetGeneration() < o.getGroupState(key.object).position.GetGeneration()
+	isWiped := record.Damage == protocol.CodeMissing && isInheritedCopy && o.cluster.hostsByID[record.GetHolder()].disk.checkCopy(record.Label.GetRef()) == protocol.CodeMissing
+	if (record.Damage == protocol.CodeMissing || record.Damage == protocol.CodeCorrupt) && !isWiped && !o.lostCopies[key] && o.failedReadCounts[key] < 2 && !object.isPresumedMissing {
 		o.cluster.failRun("intact copy %+v is recorded as %s", record.Label.GetRef(), record.Damage)
 	}
 	object.record, object.exists = *record, true
