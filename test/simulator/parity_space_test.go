@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -111,45 +112,114 @@ func TestParityYieldsToALargeDocument(t *testing.T) {
 	runScript(t, spaceShape, func(c *cluster) {
 		c.loadPausedArchive()
 		const size, freeSize = 800 << 10, 700 << 10
+		c.runOperations(1, func(cl *client, _ int, done func()) { cl.storeObjects(c.objects[:1], size, false, done) })
+		c.waitForCondition(2*c.epoch, "every document is protected", func() bool { return c.countProtectedObjects() == len(c.objects) })
 		for _, h := range c.hosts {
 			h.disk.quota = h.getUsedBytes() + freeSize
 		}
-		c.waitForCondition(time.Minute, "the store succeeds", func() bool {
-			var operations []*operation
-			c.runOperations(1, func(cl *client, _ int, done func()) { operations = cl.storeObjects(c.objects[:1], size, false, done) })
-			return operations[0].result == resultOK
-		})
+		holder := c.getHolder(c.objects[0])
+		c.setRotationPaused(false)
+		c.waitForCondition(c.epoch+protocol.GracePeriod, "the large document has moved", func() bool { return c.getHolder(c.objects[0]) != holder })
 	})
 }
 
-func TestNewParityStaysWithinTwoThirdsOfTheStorage(t *testing.T) {
+// collectProtectedObjects adds the protected documents to protected, and fails if one that it has is no longer protected.
+func (c *cluster) collectProtectedObjects(protected map[protocol.ObjectID]bool) {
+	for _, id := range c.objects {
+		record, err := c.oracle.groups[0].ledger.GetProtectedRecord(id)
+		c.assertTrue(err != nil || record.IsProtected || !protected[id], "document %s has lost its protection", id)
+		protected[id] = err == nil && record.IsProtected
+	}
+}
+
+func (c *cluster) measureUsedShare(storage float64) (share float64) {
+	for _, h := range c.listHolders() {
+		share += float64(h.getUsedBytes()) / storage
+	}
+	return share
+}
+
+// The documents alone would fill 60% of the storage, and with their parity exceed it.
+func TestFullArchiveRefusesStoresAndKeepsItsParity(t *testing.T) {
 	t.Parallel()
 	runScript(t, spaceShape, func(c *cluster) {
-		const documentShare = 0.45
-		storage := float64(len(c.objects)) * spaceDocumentSize / documentShare
-		holders := c.listHolders()
+		storage := float64(len(c.objects)) * spaceDocumentSize / 0.6
 		for _, h := range c.hosts {
-			h.disk.quota = int64(storage) / int64(len(holders))
+			h.disk.quota = int64(storage) / int64(len(c.listHolders()))
 		}
+		var stored []protocol.ObjectID
+		protected := map[protocol.ObjectID]bool{}
 		for batch := range slices.Chunk(c.objects, protocol.SlotCount) {
 			var operations []*operation
 			c.runOperations(1, func(cl *client, _ int, done func()) {
 				operations = cl.storeObjects(batch, spaceDocumentSize, false, done)
 			})
-			c.assertTrue(!slices.ContainsFunc(operations, func(op *operation) bool { return op.result != resultOK }),
-				"a store has failed, although documents fill below %.2f of the storage", documentShare)
-			c.RunFor(5 * time.Second)
+			if slices.ContainsFunc(operations, func(op *operation) bool { return op.result != resultOK }) {
+				break
+			}
+			stored = append(stored, batch...)
+			c.RunFor(10 * time.Second)
+			c.collectProtectedObjects(protected)
 		}
-		parityCount := countKind(protocol.KindParity, c.hosts...)
-		c.assertTrue(parityCount > 0, "the archive has no parity")
-		c.RunFor(10 * c.epoch)
-		var usedBytes int64
-		for _, h := range holders {
-			usedBytes += h.getUsedBytes()
+		c.assertTrue(len(stored) < len(c.objects) && c.measureUsedShare(storage) > 0.55,
+			"%d documents are stored in %.2f of the storage, expected a refusal near two thirds", len(stored), c.measureUsedShare(storage))
+		for index, id := range stored {
+			if index%2 == 0 {
+				c.deleteObjects(id)
+			}
+			c.collectProtectedObjects(protected)
 		}
-		c.assertTrue(float64(usedBytes) <= 0.85*storage && c.countProtectedObjects() < len(c.objects),
-			"%.2f of the storage is used and %d documents are protected, expected at most 0.85 and not all", float64(usedBytes)/storage, c.countProtectedObjects())
+		for range 10 {
+			c.RunFor(c.epoch)
+			c.collectProtectedObjects(protected)
+			c.assertTrue(c.measureUsedShare(storage) <= 0.85, "%.2f of the storage is used, expected at most 0.85", c.measureUsedShare(storage))
+		}
 	})
+}
+
+// Alone in its stripe, each document would need 12 times its size, and all of them twice the storage.
+func TestLoneWritesShareStripesOnceSpaceIsShort(t *testing.T) {
+	t.Parallel()
+	size := spaceShape
+	size.objectCount, size.epoch = 160, 10*time.Minute
+	runOneSeed(t, size, func(c *cluster) {
+		for _, h := range c.hosts {
+			h.disk.quota = 6 * int64(len(c.objects)) * spaceDocumentSize / int64(len(c.listHolders()))
+		}
+		c.confirmEachWrite()
+	})
+}
+
+func TestKnownIssueLoneWritesTakeTwelveTimesTheirSize(t *testing.T) {
+	t.Parallel()
+	var violation error
+	size := spaceShape
+	size.objectCount, size.epoch = 32, 10*time.Minute
+	runOneSeed(t, size, func(c *cluster) {
+		c.confirmEachWrite()
+		c.RunFor(time.Minute)
+		if ratio := c.measureUsedShare(float64(len(c.objects)) * spaceDocumentSize); ratio > 4 {
+			violation = fmt.Errorf("the disks have %.1f times the documents' bytes, expected at most 4", ratio)
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+// confirmEachWrite stores the documents one at a time, and waits for the parity of each.
+func (c *cluster) confirmEachWrite() {
+	for index, id := range c.objects {
+		c.runOperations(1, func(cl *client, _ int, done func()) {
+			cl.storeObjects(c.objects[index:index+1], spaceDocumentSize, false, done)
+		})
+		c.assertTrue(c.oracle.objects[id] != nil, "the store of document %d was refused", index)
+		for deadline := c.GetNow() + 30*time.Second; ; c.RunFor(100 * time.Millisecond) {
+			reply := c.awaitProtection(id)
+			c.assertTrue(reply.Obstacle == protocol.ObstacleNone && c.GetNow() < deadline, "the reply for document %d is %+v", index, reply)
+			if reply.States[0] == protocol.ProtectionComplete {
+				break
+			}
+		}
+	}
 }
 
 func TestParityOnWhichADocumentDependsIsNotReleased(t *testing.T) {

@@ -46,8 +46,8 @@ func (p *Peers) IsRetired(id protocol.PeerID) bool {
 	return protocol.PeerState(p.store.getFlags(id)&stateMask) == protocol.PeerLeft || p.orders.IsRevoked(id)
 }
 
-// CountEnrolled returns the number of peers that are not retired, or limit if that is lower. Absent, expired and evacuating peers count.
-func (p *Peers) CountEnrolled(limit int) (enrolledCount int) {
+// countEnrolled returns the number of peers that are not retired, or limit if that is lower. Absent, expired and evacuating peers count.
+func (p *Peers) countEnrolled(limit int) (enrolledCount int) {
 	if p.GetEligibleCount() >= limit {
 		return limit
 	}

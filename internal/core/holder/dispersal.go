@@ -37,14 +37,14 @@ func (s *Sender) chooseSpreadLevel(outgoing *handoff) protocol.SpreadLevel {
 }
 
 // getLowestSpreadLevel returns the level to which a handoff falls back. A document must keep P5. Parity can stay,
-// except on its encoder, where it delays the confirmation of a store.
+// except on its encoder, where it delays the confirmation of a store. For lack of space it gives up no more than a release would.
 func (s *Sender) getLowestSpreadLevel(outgoing *handoff) protocol.SpreadLevel {
 	switch head := outgoing.copies[0]; {
 	case outgoing.isDispersal:
 		return protocol.SpreadTarget
-	case !outgoing.isParity() || s.mustLeave(head.batch) || s.isDiskDamaging():
+	case !outgoing.isParity() || s.isEvacuationAnnounced() || s.isWitness(outgoing.group.id) || s.isDiskDamaging():
 		return protocol.SpreadUnchecked
-	case head.label.IsOnEncoder() || s.isStopping:
+	case head.label.IsOnEncoder() || s.isStopping || s.mustLeave(head.batch):
 		return protocol.SpreadProtected
 	default:
 		return protocol.SpreadTarget

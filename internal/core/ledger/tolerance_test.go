@@ -223,6 +223,15 @@ func TestReleaseKeepsMembersProtectedOrInAnEvacuationReadable(t *testing.T) {
 	expectEqual(t, "IsDecodable", f.stripes.IsDecodable(f.getMember(0)), true)
 }
 
+func TestWeakStripeReleasesNoRow(t *testing.T) {
+	f := newTolerantFixture(t, 1)
+	for _, name := range slotNames[1:8] {
+		f.moveObject(getObjectID(name), getSlotHolder(0))
+	}
+	f.moveRows(1, getSlotHolder(0), 8)
+	expectEqual(t, "row count", f.releaseRows(false), 8)
+}
+
 func TestRecoveryCountsTheShardsOfAwaitedPeers(t *testing.T) {
 	f := newTolerantFixture(t, 1)
 	var found []protocol.Record

@@ -155,3 +155,30 @@ func planRestriping(stripes []Stripe, compacts bool) (jobs []Job) {
 	required, _ := repackSources(slices.DeleteFunc(sources[:omittedCount], func(old source) bool { return !old.isRequired }))
 	return append(required, jobs...)
 }
+
+// IsSparse reports whether a stripe of memberCount members has at least three times their bytes as parity.
+func IsSparse(memberCount int) bool { return memberCount < protocol.MinColumnCount }
+
+// planMerging replaces the sparse stripes once they have minMemberCount members, and returns the stripes that it leaves to planRestriping.
+// Writes that waited for their parity have created them, so the jobs keep pace with those writes, and cost a fraction of them.
+func planMerging(stripes []Stripe, minMemberCount int) (jobs []Job, others []Stripe) {
+	var sparse []Stripe
+	movableCount := 0
+	for _, stripe := range stripes {
+		if !IsSparse(len(stripe.Members)) {
+			others = append(others, stripe)
+			continue
+		}
+		movable, _ := stripe.listMovableMembers()
+		stripe.IsCompacted = false
+		sparse, movableCount = append(sparse, stripe), movableCount+len(movable)
+	}
+	if movableCount < minMemberCount {
+		return nil, stripes
+	}
+	jobs = planRestriping(sparse, true)
+	for index := range jobs {
+		jobs[index].IsUnbudgeted = true
+	}
+	return jobs, others
+}

@@ -33,6 +33,8 @@ type Group struct {
 	// CompactsStripes also replaces the stripes that waste space or have a deleted member.
 	// The leader sets it only from time to time, so that one restriping covers many deletes and stores.
 	CompactsStripes bool
+	// MinMergedCount, if positive, replaces the sparse stripes as soon as they have that many members. Stripes must then include them.
+	MinMergedCount int
 }
 
 // Row names a parity object.
@@ -71,7 +73,12 @@ func PlanWork(group Group) (plan Plan) {
 		}
 	}
 	if group.MayCreateStripes {
-		restriping := planRestriping(group.Stripes, group.CompactsStripes)
+		var merging []Job
+		others := group.Stripes
+		if group.MinMergedCount > 0 {
+			merging, others = planMerging(group.Stripes, group.MinMergedCount)
+		}
+		restriping := append(planRestriping(others, group.CompactsStripes), merging...)
 		plan.Jobs, plan.IsRestriping = slices.Concat(plan.Jobs, planNewStripes(group.Documents), restriping), plan.IsRestriping || len(restriping) > 0
 	}
 	slices.SortStableFunc(plan.Jobs, func(left, right Job) int {

@@ -3,6 +3,7 @@ package witness
 import (
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -55,7 +56,8 @@ type deferral struct {
 type lane struct {
 	runningCount       int
 	searchFailureCount int // In a row.
-	spaceFailureCount  int // Of those, the searches that met a lack of space.
+	spaceFailureCount  int // Of those, the searches that met a lack of space for a single stripe.
+	sizeShift          int // A derivation has at most protocol.MaxBatchSize, halved this many times.
 	nextStartAt        reactor.Instant
 }
 
@@ -85,6 +87,9 @@ type deriver struct {
 	nextRetryAt    reactor.Instant // The earliest end of a deferral that no plan has seen yet.
 	budget         repairplan.Budget
 	nextBudgetedAt reactor.Instant
+	// usedShare is the highest share of its storage that an encoder has used since usedShareAt, which is at most an epoch ago.
+	usedShare   float64
+	usedShareAt reactor.Instant
 	// budgetedFailureCount counts the budgeted transfers in a row that have committed nothing.
 	budgetedFailureCount int
 	failedEncoders       []protocol.PeerID // The latest last.
@@ -165,7 +170,7 @@ func (d *deriver) startDerivations() {
 	getSizeLimit := func(admission repairplan.Admission) int64 {
 		state := d.getLane(admission)
 		// Encoders that lack the space for a full derivation may have that for a smaller one.
-		sizeLimit := max(int64(protocol.MaxBatchSize)>>(2*state.spaceFailureCount), 1)
+		sizeLimit := max(int64(protocol.MaxBatchSize)>>state.sizeShift, 1)
 		switch {
 		case now < state.nextStartAt || state.runningCount >= d.reactor.ScaleConcurrency(maxDerivationCount):
 			return 0
@@ -204,6 +209,9 @@ func (d *deriver) findEncoder(started *derivation) {
 	placement.FindReceiver(d.planSearch(started), func(encoder placement.Receiver) {
 		started.encoder, started.lacksSpace = encoder.ID, encoder.LacksSpace
 		d.recordSearch(started)
+		d.recordUsedShare(encoder)
+		// Only a single stripe shows a lack of space. Several are tried again in smaller parts.
+		started.lacksSpace = started.lacksSpace && len(started.Jobs) == 1
 		if encoder.ID == 0 {
 			d.finishDerivation(started)
 		} else {
@@ -212,11 +220,31 @@ func (d *deriver) findEncoder(started *derivation) {
 	})
 }
 
+func (d *deriver) recordUsedShare(encoder placement.Receiver) {
+	used := encoder.Load.GetStorageReport(protocol.KindParity)
+	share := float64(used.ByteCount) / float64(max(used.Storage, 1))
+	if encoder.LacksSpace {
+		share = placement.MaxStoredShare
+	}
+	if share >= d.getUsedShare() {
+		d.usedShare, d.usedShareAt = share, d.reactor.GetNow()
+	}
+}
+
+func (d *deriver) getUsedShare() float64 {
+	if d.reactor.GetNow()-d.usedShareAt >= d.getPacedEpoch() {
+		return 0
+	}
+	return d.usedShare
+}
+
 // recordSearch pauses the lane after a failure, unless that was of one oversized stripe, which says nothing about the other jobs.
 func (d *deriver) recordSearch(started *derivation) {
 	switch state := d.getLane(started.admission); {
 	case started.encoder != 0:
-		*state = lane{runningCount: state.runningCount}
+		*state = lane{runningCount: state.runningCount, sizeShift: max(state.sizeShift-1, 0)}
+	case started.lacksSpace && len(started.Jobs) > 1:
+		state.sizeShift = bits.Len64(uint64(protocol.MaxBatchSize/max(started.OutputSize, 1))) + 1
 	case started.OutputSize <= protocol.MaxBatchSize:
 		state.searchFailureCount++
 		state.nextStartAt = d.reactor.GetNow() + d.reactor.AddJitter(d.getRetryDelay(started, state.searchFailureCount))
@@ -235,7 +263,7 @@ func (d *deriver) planSearch(started *derivation) (search placement.Search) {
 	// Once the policy says that the archive is full, a fill that a write awaits may use the space that parity leaves to documents, or
 	// nothing could be deleted. Its rows may then stay on their encoder, for which only that policy admits the write.
 	mayBeFull := d.getStripes().GetPolicy().IsFull || d.leader.GetLedger().GetFormat() < protocol.FormatTolerance
-	if started.admission.RebuildsDocuments || started.admission.IsRepair && started.admission.IsUnbudgeted && mayBeFull {
+	if started.admission.RebuildsDocuments || started.admission.IsUrgent && started.admission.IsUnbudgeted && mayBeFull {
 		search.Offer.Kind = protocol.KindDocument
 		for _, job := range started.Jobs {
 			for _, rebuilt := range job.Documents {

@@ -39,7 +39,7 @@ func (d *disperser) getSpreadTarget(level protocol.SpreadLevel) int {
 	if level == protocol.SpreadProtected {
 		return 1
 	}
-	return max(d.getTargetTolerance(), 1)
+	return max(d.table.GetTargetTolerance(), 1)
 }
 
 // checkHandoff returns nil if the receiver may have every copy.

@@ -7,6 +7,7 @@ import (
 
 	"custody/internal/core/ledger/records"
 	"custody/internal/core/ledger/stripes"
+	"custody/internal/core/placement"
 	"custody/internal/core/reactor"
 	"custody/internal/core/repairplan"
 	"custody/internal/protocol"
@@ -214,11 +215,17 @@ func (p *parityPlanner) planWork() {
 		p.leader.ProposeCommand(p.getOwnCaller(), command, maxProposalCount, func(protocol.Message) { p.isPlanPending = true })
 	}
 	// The fill of a large stripe outlasts the timeout of a write, so its parity stays until the user has had time to repeat that write.
-	maps.DeleteFunc(p.blocked, func(_ protocol.StripeID, write blockedWrite) bool {
+	maps.DeleteFunc(p.blocked, func(id protocol.StripeID, write blockedWrite) bool {
+		if stripe := table.FindStripe(id); stripe == nil || stripe.Members&write.slots == 0 { // Only a bulk write may continue.
+			return now-write.refusedAt >= protocol.GracePeriod
+		}
 		return now-write.refusedAt >= max(compactionEpochCount*p.getPacedEpoch(), protocol.GracePeriod)
 	})
 	maps.DeleteFunc(p.wrong, func(id protocol.StripeID, _ bool) bool { return table.FindStripe(id) == nil })
-	group := repairplan.Group{MayCreateStripes: p.canCreateStripes(), CompactsStripes: p.isCompacting, Stripes: p.listStripes(p.isCompacting)}
+	group := repairplan.Group{MayCreateStripes: p.canCreateStripes(), CompactsStripes: p.isCompacting, MinMergedCount: p.getMinMergedCount()}
+	group.Stripes = p.listStripes(func(stripe *stripes.Stripe) bool {
+		return group.CompactsStripes || group.MinMergedCount > 0 && repairplan.IsSparse(stripe.Members.CountSlots())
+	})
 	p.plannedRevision, p.plannedAt, p.plannedCount = table.GetRevision(), now, table.GetStripeCount()+table.GetUnstripedCount()
 	p.mayCreateStripes = group.MayCreateStripes
 	if group.MayCreateStripes {
@@ -235,12 +242,25 @@ func (p *parityPlanner) planWork() {
 	p.deriver.replaceJobs(plan.Jobs)
 }
 
-// listStripes omits the stripes whose cached health shows that they need nothing, unless includesComplete is set.
-func (p *parityPlanner) listStripes(includesComplete bool) (listed []repairplan.Stripe) {
+// getMinMergedCount returns repairplan.Group.MinMergedCount. A write that waits gets a stripe of its own, with 11 times its bytes.
+// Those must not fill the archive until the next compaction, so they are merged sooner as the space for new stripes runs out.
+func (p *parityPlanner) getMinMergedCount() int {
+	switch share := p.deriver.getUsedShare() / placement.MaxStoredShare; {
+	case share > 0.75:
+		return 2
+	case share > 0.5:
+		return protocol.MaxColumnCount
+	default:
+		return 0
+	}
+}
+
+// listStripes omits the stripes whose cached health shows that they need nothing, unless isIncluded accepts them.
+func (p *parityPlanner) listStripes(isIncluded func(*stripes.Stripe) bool) (listed []repairplan.Stripe) {
 	for stripe := range p.getStripes().IterateStripes(0) {
 		_, isSampled := p.sampled[stripe.ID]
 		isComplete := stripe.GetMissingSlots() == 0 && stripe.AvailableMembers == stripe.Members && stripe.Members&stripe.Rows == 0
-		if stripe.IsEncoded && (includesComplete || !isComplete || isSampled || p.blocked[stripe.ID].slots != 0 || p.wrong[stripe.ID] || p.getStripes().GetGuard().IsRemovable(stripe)) {
+		if stripe.IsEncoded && (isIncluded(stripe) || !isComplete || isSampled || p.blocked[stripe.ID].slots != 0 || p.wrong[stripe.ID] || p.getStripes().GetGuard().IsRemovable(stripe)) {
 			listed = append(listed, p.describeStripe(stripe))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"custody/internal/core/ledger/records"
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
@@ -19,7 +20,7 @@ const (
 )
 
 func (c leaderContext) hasEnoughHolders() bool {
-	return c.countPresentHolders() >= minPresentHolderCount && c.countEnrolledHolders() >= minHolderCount
+	return c.countPresentHolders() >= minPresentHolderCount && c.table.CountEnrolledHolders() >= minHolderCount
 }
 
 // countPresentHolders returns the eligible peers outside the group that the ledger has not marked as missing.
@@ -45,7 +46,7 @@ func (p *parityPlanner) getObstacle(unstriped iter.Seq[*records.Object]) protoco
 		return protocol.ObstacleOff
 	case p.leader.GetLedger().GetFormat() < protocol.FormatVersioned:
 		return protocol.ObstacleFormat
-	case p.getTargetTolerance() == 0:
+	case p.table.GetTargetTolerance() == 0:
 		return protocol.ObstacleTooFewPeers
 	case !p.hasEnoughHolders():
 		return protocol.ObstacleAbsentHolders
@@ -69,7 +70,7 @@ func (p *parityPlanner) lacksSpace(unstriped iter.Seq[*records.Object]) bool {
 // completeStatus adds what only the planner knows.
 func (p *parityPlanner) completeStatus(status *protocol.GroupStatus) *protocol.GroupStatus {
 	status.Parity.Obstacle = p.getObstacle(p.getStripes().IterateUnstriped())
-	for _, stripe := range p.listStripes(false) {
+	for _, stripe := range p.listStripes(func(*stripes.Stripe) bool { return false }) {
 		if stripe.IsDegraded() {
 			status.Parity.DegradedStripeCount++
 		}

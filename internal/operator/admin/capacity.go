@@ -62,11 +62,14 @@ func (s *Status) FindShortEpoch() health.Finding {
 
 func findShortEpoch(s *Survey) health.Finding { return s.Status.FindShortEpoch() }
 
-// measureStorage returns the size of the documents on the usable peers, and their storage. Parity yields its space, which therefore counts as free.
+// measureStorage returns the bytes on the usable peers that count against a store, and their storage. Parity counts unless it is off.
 func (s *Survey) measureStorage() (usedBytes, storage float64) {
 	for index := range s.Peers {
 		if peer := &s.Peers[index]; peer.isUsable() {
 			usedBytes += float64(peer.ByteCount)
+			if s.Status.UsesParity() {
+				usedBytes += float64(peer.ParityByteCount)
+			}
 			storage += peer.getStorage()
 		}
 	}

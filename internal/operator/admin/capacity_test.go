@@ -22,6 +22,19 @@ func TestVerdictWarnsOfNearlyFullStorage(t *testing.T) {
 	}
 }
 
+func TestParityCountsTowardsNearlyFullStorageUnlessItIsOff(t *testing.T) {
+	for _, isOn := range []bool{false, true} {
+		survey := Survey{Peers: []Peer{{IsReachable: true, IsAccepting: true, ByteCount: 32, ParityByteCount: 32, availableByteCount: 36}}}
+		survey.Status.FormatVersion, survey.Status.Parity = protocol.FormatVersioned, ParityOff
+		if isOn {
+			survey.Status.Parity = ParityOn
+		}
+		if actual := findFullStorage(&survey).Code != ""; actual != isOn {
+			t.Errorf("with parity %s the warning is %t, expected %t", survey.Status.Parity, actual, isOn)
+		}
+	}
+}
+
 func TestShortestEpochNeedsAMeasuredMajority(t *testing.T) {
 	unmeasured := Peer{IsReachable: true, IsAccepting: true, ByteCount: 8400}
 	measured := unmeasured

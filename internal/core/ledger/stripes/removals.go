@@ -44,9 +44,9 @@ func (g Guard) getTargetMargin(s *Stripe) margin {
 	return margin{max(g.table.policy.TargetTolerance, 1), 1, noLimit, noLimit}
 }
 
-// admitsRemoval reports whether the members of s keep up to limit without the shards in removed.
-func (g Guard) admitsRemoval(s *Stripe, removed shardSet, limit margin) bool {
-	return g.admitsChange(s, change{getFloor: keepUpTo(limit), apply: func(changed *Stripe, m *shardMap) protocol.SlotSet {
+// admitsRemoval reports whether the members of s keep their floors without the shards in removed.
+func (g Guard) admitsRemoval(s *Stripe, removed shardSet, getFloor func(before margin) margin) bool {
+	return g.admitsChange(s, change{getFloor: getFloor, apply: func(changed *Stripe, m *shardMap) protocol.SlotSet {
 		if changed == s {
 			m.removeShards(removed)
 		}
@@ -62,7 +62,7 @@ func (g Guard) IsRemovable(s *Stripe) bool {
 	}
 	limit := g.getTargetMargin(s)
 	if !s.IsEstablished {
-		return g.admitsRemoval(s, newShardSet(0, s.Rows), limit)
+		return g.admitsRemoval(s, newShardSet(0, s.Rows), keepUpTo(limit))
 	}
 	for slot := range s.Members.IterateSlots() {
 		if g.table.GetMember(s, slot).Stripe == s.index { // That is nearly every stripe, and needs no measurement.
@@ -89,7 +89,7 @@ func (g Guard) IsSurplusRow(s *Stripe, slot protocol.Slot) bool {
 	limit.availableSpareCount = soundSpareCount
 	// The row of a member that is being overwritten is what admits the commit.
 	return (s.AvailableMembers & s.Rows).HasSlot(slot) && !g.table.ledger.Transfers.HasPendingStore(g.table.GetMember(s, slot).Label.Object) &&
-		g.admitsRemoval(s, newShardSet(0, 1<<slot), limit)
+		g.admitsRemoval(s, newShardSet(0, 1<<slot), keepUpTo(limit))
 }
 
 // RemoveParity applies command.
@@ -119,7 +119,7 @@ func (g Guard) ReleaseParity(holder protocol.PeerID, command *protocol.ReleasePa
 
 // isReleasable keeps each member protected. A peer in danger must become safe, so its release only has to keep them readable.
 func (g Guard) isReleasable(row *records.Object, isEvacuation, mayLackMembers bool) bool {
-	s, limit := g.table.FindStripe(row.Label.Object.GetStripe()), protectedMargin
+	s, removed := g.table.FindStripe(row.Label.Object.GetStripe()), getShardBit(row.Label.Object)
 	switch {
 	case g.usesFormat1():
 		return s.isReleasableInFormat1(row.Label.Object.GetSlot())
@@ -128,9 +128,10 @@ func (g Guard) isReleasable(row *records.Object, isEvacuation, mayLackMembers bo
 	case mayLackMembers:
 		return false
 	case isEvacuation || g.table.policy.TargetTolerance == 0 || !g.mayHaveProtected(s):
-		limit = readableMargin
+		return g.admitsRemoval(s, removed, keepUpTo(readableMargin))
+	default: // A member that is already unprotected would permit the release of every row, which no fill could undo.
+		return g.IsLost(s) || g.admitsRemoval(s, removed, func(margin) margin { return protectedMargin })
 	}
-	return g.admitsRemoval(s, getShardBit(row.Label.Object), limit)
 }
 
 // selectReplaceable returns as many of slots as admitsReplacement accepts together.
