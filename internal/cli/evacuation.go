@@ -115,7 +115,7 @@ func (e *evacuation) printMessage(text string) {
 	}
 }
 
-// waitForCompletion prints the progress until the disk is empty, only damaged copies remain, or ctx or --timeout ends.
+// waitForCompletion prints the progress until the disk is empty, only lost copies remain, or ctx or --timeout ends.
 func (e *evacuation) waitForCompletion(ctx context.Context) error {
 	ctx, cancel := e.app.applyTimeout(ctx, 0)
 	defer cancel()
@@ -138,7 +138,7 @@ func (e *evacuation) waitForCompletion(ctx context.Context) error {
 			return newExitError(exitFailure, errorInterrupted, "the evacuation was cancelled by 'custody danger --clear'")
 		case e.isComplete(progress):
 			return e.reportCompletion(progress)
-		case isDamageFinal && !progress.HasWitnessLog && !e.discardsDamaged:
+		case isDamageFinal && !progress.AwaitsRebuild() && !progress.HasWitnessLog && !e.discardsDamaged:
 			return e.reportDamage(progress)
 		case ctx.Err() != nil || isStopped && e.app.timeout == 0:
 			return e.reportUnfinished(progress, errors.Is(ctx.Err(), context.Canceled))

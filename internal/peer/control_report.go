@@ -83,7 +83,7 @@ func (p *Peer) createReport() control.Report {
 	report.HasUnlabelledBytes = p.node.Holder.IsEmpty() && p.disk.store.GetUsage().HasUnlabelledBytes
 	report.HasZeroedLabels = p.disk.store.HasZeroedLabels()
 	for _, damaged := range copies.Damaged {
-		report.Damaged = append(report.Damaged, control.DamagedCopy{Copy: damaged.Copy, Damage: damaged.Damage})
+		report.Damaged = append(report.Damaged, control.DamagedCopy{Copy: damaged.Copy, Damage: damaged.Damage, AwaitsRebuild: damaged.AwaitsRebuild})
 	}
 	return report
 }

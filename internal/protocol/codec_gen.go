@@ -3844,8 +3844,8 @@ func (z CopyStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyStatuses) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.CopyStatuses)))
 	for za0001 := range z.CopyStatuses {
 		o = msgp.AppendUint8(o, uint8(z.CopyStatuses[za0001]))
@@ -3869,6 +3869,10 @@ func (z *CopyStatuses) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.RecordCount)
 	o = msgp.AppendUint64(o, z.MarkRevision)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DecodableIndexes)))
+	for za0004 := range z.DecodableIndexes {
+		o = msgp.AppendInt(o, z.DecodableIndexes[za0004])
+	}
 	return
 }
 
@@ -4004,6 +4008,27 @@ func (z *CopyStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DecodableIndexes")
+			return
+		}
+		if cap(z.DecodableIndexes) >= int(zb0006) {
+			z.DecodableIndexes = (z.DecodableIndexes)[:zb0006]
+		} else {
+			z.DecodableIndexes = make([]int, zb0006)
+		}
+		for za0004 := range z.DecodableIndexes {
+			z.DecodableIndexes[za0004], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DecodableIndexes", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4018,7 +4043,7 @@ func (z *CopyStatuses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyStatuses) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.CopyStatuses) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.MarkedIndexes) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ForeignIndexes) * (msgp.IntSize)) + msgp.BoolSize + z.LastCommand.Msgsize() + msgp.IntSize + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (len(z.CopyStatuses) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.MarkedIndexes) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.ForeignIndexes) * (msgp.IntSize)) + msgp.BoolSize + z.LastCommand.Msgsize() + msgp.IntSize + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.DecodableIndexes) * (msgp.IntSize))
 	return
 }
 

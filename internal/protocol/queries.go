@@ -259,6 +259,8 @@ type CopyStatuses struct {
 	RecordCount    int          // Only for base_format.go.
 	// MarkRevision accompanies MarkedIndexes, and changes with each report of damage and each leader. Zero permits no withdrawal.
 	MarkRevision uint64
+	// DecodableIndexes are those of MarkedIndexes that the group can rebuild from parity.
+	DecodableIndexes []int
 }
 
 // CheckUnlabelledBytes asks whether the group may need a copy on the caller whose label the caller has not read.

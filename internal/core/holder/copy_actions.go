@@ -80,6 +80,9 @@ func (r *Reconciler) applyCopyStatuses(g *group, copies []*heldCopy, reply *prot
 			continue
 		}
 		held.status = reply.CopyStatuses[index]
+		if held.status == protocol.CopyStatusCurrent {
+			held.isDecodable = slices.Contains(reply.DecodableIndexes, index)
+		}
 		action, _ := retention.DecideCopyAction(retention.CopyFacts{
 			Status: held.status, IsMarkedDamaged: slices.Contains(reply.MarkedIndexes, index), IsDamaged: held.isDamaged(), IsAbsent: held.isAbsent,
 			IsInherited: protocol.Position(held.label.Version).GetGeneration() < generation, IsEvacuating: isEvacuating, IsRevoked: isRevoked,

@@ -47,6 +47,8 @@ type heldCopy struct {
 	isForeign       bool                  // A reply had the copy among its ForeignIndexes.
 	// isRetained marks parity that its group has refused to release, because a document depends on it. It then moves as a document.
 	isRetained bool
+	// isDecodable marks a damaged copy that its group can rebuild, according to the last answer in which it was current.
+	isDecodable bool
 
 	verifiedUntil reactor.Instant // Until then a read from the device counts as proof that the copy is intact.
 	sentAt        reactor.Instant // When the last byte of the latest stream left, or zero.

@@ -135,6 +135,7 @@ func (s *Scrubber) rereadCopies(copies []*heldCopy, startedAt reactor.Instant) {
 		s.applyReread(copies, readable)
 		s.saveSuspicions()
 		s.releaseDamagedParity()
+		s.checkDamagedDocuments()
 		s.space.updateRetention()
 		if s.inventory.hasCopy((*heldCopy).isSuspected) {
 			s.requestReread()
@@ -142,6 +143,18 @@ func (s *Scrubber) rereadCopies(copies []*heldCopy, startedAt reactor.Instant) {
 			s.scheduleReread()
 		}
 	})
+}
+
+// checkDamagedDocuments keeps heldCopy.isDecodable current during an evacuation, whose volunteer decides by it whether to wait.
+func (s *Scrubber) checkDamagedDocuments() {
+	if s.isEvacuationAnnounced() && s.table.Orders.GetSettings().HasParityFormat {
+		isRecorded := func(held *heldCopy) bool {
+			return held.isDamaged() && held.condition == conditionRecorded && !held.isParity()
+		}
+		for _, b := range getBatches(listCopies(s.inventory.batches, isRecorded)) {
+			s.requestCheck(b)
+		}
+	}
 }
 
 func (s *Scrubber) scheduleReread() {

@@ -49,6 +49,8 @@ type Status struct {
 type DamagedCopy struct {
 	Copy   protocol.CopyRef
 	Damage protocol.Code
+	// AwaitsRebuild means that the copy becomes obsolete without a handoff.
+	AwaitsRebuild bool
 }
 
 // CompletedHandoff describes copies of one batch that were sent and then wiped.
@@ -100,7 +102,7 @@ func (s *Status) addBatch(b *batch, isHeldTooLong, maySend bool) {
 		case held.isUndecided():
 			s.UnconfirmedCount++
 		case held.isDamaged() && !held.isSuspected() && isListed:
-			s.Damaged = append(s.Damaged, DamagedCopy{held.label.GetRef(), held.damage})
+			s.Damaged = append(s.Damaged, DamagedCopy{held.label.GetRef(), held.damage, held.isDecodable && !isBlocked && maySend})
 		}
 		if held.isAbsent {
 			s.CopyCount++

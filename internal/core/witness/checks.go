@@ -142,6 +142,10 @@ func (c *copyChecker) decideCheck(check waitingCheck, isConfirmed bool) checkRes
 	if len(reply.MarkedIndexes) > 0 {
 		reply.MarkRevision = c.getMarkRevision(check.holder)
 	}
+	reply.DecodableIndexes = slices.DeleteFunc(slices.Clone(reply.MarkedIndexes), func(index int) bool {
+		id := copies[index].Object
+		return id.IsParity() || !state.GetStripes().IsDecodable(state.GetRecords().FindObject(id))
+	})
 	for index, ref := range copies {
 		facts := retention.CopyFacts{Status: reply.CopyStatuses[index], IsUnconfirmed: !isConfirmed, IsInOtherGroup: ref.Object.GetGroup(groupCount) != c.group}
 		var listed protocol.CopyRef

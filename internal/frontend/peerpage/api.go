@@ -44,7 +44,7 @@ func choosePhase(progress volunteer.Progress) phase {
 		return phaseRunning
 	case progress.IsEmpty && progress.IsRunning:
 		return phaseSafe
-	case progress.HasOnlyDamagedCopies():
+	case progress.HasOnlyDamagedCopies() && !progress.AwaitsRebuild():
 		return phaseOnlyDamage
 	case progress.HasOnlyParity():
 		return phaseOnlyParity

@@ -61,6 +61,8 @@ type Traffic struct {
 type DamagedCopy struct {
 	Copy   protocol.CopyRef
 	Damage protocol.Code // CodeMissing or CodeCorrupt.
+	// AwaitsRebuild means that the group can decode the document. The peer wipes the copy after the rebuild.
+	AwaitsRebuild bool
 }
 
 // Observation is what one other peer reports about this one.

@@ -47,9 +47,11 @@ func (d Describer) DescribeOutlook(progress Progress) string {
 			"another peer, or the peers that answer run an earlier release: ask the administrator to run `custody status`."
 	case progress.Obstacle == ObstacleRevoked:
 		return fmt.Sprintf("This peer is revoked, so it may send nothing until the administrator runs `custody salvage %s`. Ask for that now.", d.Directory.Identity.ID)
+	case progress.HasOnlyDamagedCopies() && progress.AwaitsRebuild():
+		return fmt.Sprintf("The archive rebuilds the damaged documents from parity, and then they are erased here. To erase them now, run `%s`.", d.FormatCommand("danger --discard-damaged"))
 	case progress.Obstacle == ObstacleUndecided:
 		return "The witnesses cannot yet tell whether some documents are current or spare. Ask the administrator to finish `custody recover-group` if a recovery is running, " +
-			"and otherwise to bring back or revoke the holder with a faulty disk, which `custody peers` may list as unreachable."
+			"and otherwise to bring back or revoke the holders of their other copies, which `custody peers` may list as unreachable."
 	case progress.Obstacle == ObstacleStalled && progress.CopyCount == len(progress.Damaged):
 		return "The witness logs are not being taken over: their groups lack a majority or another peer, or this peer cannot reach enough of their witnesses to confirm the takeover. " +
 			"Check the internet connection, and tell the administrator; the peer keeps trying."

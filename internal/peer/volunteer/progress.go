@@ -4,6 +4,7 @@ package volunteer
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"custody/internal/base/fsutil"
@@ -105,6 +106,11 @@ func (p Progress) HasOnlyParity() bool {
 // HasOnlyDamagedCopies reports whether every copy that can leave has left, and something cannot.
 func (p Progress) HasOnlyDamagedCopies() bool {
 	return len(p.Damaged)+p.DamagedLabelCount > 0 && p.CopyCount == len(p.Damaged) && !p.IsAwaitingProcess()
+}
+
+// AwaitsRebuild reports whether a damaged copy will leave the disk if the peer keeps running.
+func (p Progress) AwaitsRebuild() bool {
+	return slices.ContainsFunc(p.Damaged, func(damaged control.DamagedCopy) bool { return damaged.AwaitsRebuild })
 }
 
 // Monitor follows the evacuation of one data directory.
