@@ -10,6 +10,7 @@ and 3 s for evacuations, the first dispersal of parity, and derivations that can
 
 - **Streams count by their rate, not their number.** A paced stream reaches the disk 4 s after its start. Counting it for that long would leave a disk of 1.5 MB/s idle for three quarters of the time. Not counting it would admit 13 streams at once. Each start therefore adds to a backlog, which drains at 1.25 times the measured rate.
 - **A higher limit alone does not give an evacuation priority,** because each of its handoffs waits for four fsyncs in turn. Each one that arrives keeps rotation away for 8 times its own time on the disk.
+- **Writes need more than a bounded queue.** A confirmed write waits for about 15 fsyncs in turn. With a queue of 1 s, 1% of the writes were confirmed within the benchmark's timeout of 6 s, and new parity waited for slots that rotation took. It now starts first while receivers are busy. After a store or derivation whose keys took over 250 ms, the disk also refuses rotation for 5 s, and then accepts it for at least 1 s. Together these confirmed 95%; they were not measured apart on real processes.
 - **A busy receiver is not replaced.** The sender waits for its placement class, for 30 s with documents, and without a limit with parity. A stream that stalls after its last byte only orders its receiver within the class. A second one demotes it.
 
 ## What failed
@@ -29,7 +30,7 @@ On real processes and a loaded machine, with a throttled block device:
 | Case | Before | After |
 |---|---|---|
 | Danger on 12 disks of 1 MB/s, beside rotation (27 s with rotation paused) | over 90 s | 20 s |
-| 30 peers on one disk, with 10,000 handoffs a second due | 20 to 100 a second, no write answered | 3,282 a second, every write answered, no duplicate |
+| 30 peers on one disk, with 10,000 handoffs a second due | 20 to 100 a second, no write answered | 2,912 a second, 95% of the writes confirmed, no duplicate |
 
 In the simulator, whose disk now has a rate and one queue, with 12 peers and one seed. The load is the due bytes, with parity, as a share of the disks' rate:
 

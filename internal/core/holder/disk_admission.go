@@ -20,6 +20,11 @@ const (
 	// Each transfer of an evacuation keeps rotation from the disk for evacuationYieldFactor times its own duration. Its sender
 	// waits for several fsyncs in turn, so it is slow on a disk that is merely busy. A fast disk yields for no noticeable time.
 	evacuationYieldFactor = 8
+	// A confirmed write waits for about 15 fsyncs in turn. After one that took over maxAwaitedSyncDuration, the
+	// disk refuses rotation for storeYieldDuration, and then accepts it for at least rotationTurnDuration.
+	maxAwaitedSyncDuration = 250 * time.Millisecond
+	storeYieldDuration     = 5 * time.Second
+	rotationTurnDuration   = time.Second
 	// maxDiskBacklog bounds the effect of a rate that was measured during one stall.
 	maxDiskBacklog = 10 * time.Second
 )
@@ -30,6 +35,7 @@ type diskAdmission struct {
 	backlogCost       float64 // Of the streams that have begun, less what counts as written at updatedAt.
 	updatedAt         reactor.Instant
 	rotationResumesAt reactor.Instant
+	storeYieldEndsAt  reactor.Instant
 }
 
 // getMaxDiskDelay returns 0 for a transfer that no queue delays, because a client waits for it, or it has no other receiver.
@@ -71,9 +77,19 @@ func (a *diskAdmission) getDelay(now reactor.Instant, disk writemeter.Load, rese
 func (a *diskAdmission) isBusy(now reactor.Instant, disk writemeter.Load, reserved reservations, offer *protocol.Offer) bool {
 	maxDelay, delay := getMaxDiskDelay(offer), a.getDelay(now, disk, reserved)
 	if maxDelay < maxUrgentDiskDelay {
+		if maxDelay > 0 && now < a.storeYieldEndsAt {
+			return true
+		}
 		delay = max(delay, a.rotationResumesAt-now)
 	}
 	return maxDelay > 0 && delay > maxDelay
+}
+
+// recordAwaitedSync takes the duration of a sync for which a client waits. Even one transfer of rotation at a time can make that too slow.
+func (a *diskAdmission) recordAwaitedSync(now reactor.Instant, duration time.Duration) {
+	if duration > maxAwaitedSyncDuration && now >= a.storeYieldEndsAt+rotationTurnDuration {
+		a.storeYieldEndsAt = now + storeYieldDuration
+	}
 }
 
 // recordStream takes the start of a handoff or derivation. A store counts only once it reaches the disk.
