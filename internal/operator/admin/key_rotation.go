@@ -32,6 +32,9 @@ func (a *Admin) RotateCollectionKey(ctx context.Context, issuer *Issuer, name st
 		return rotation, err
 	}
 	defer func() { rotation.Collection = a.describeCollection(state) }()
+	if err := a.synchronizeWithSample(ctx); err != nil { // Another administrator may just have invited or revoked a credential.
+		return rotation, err
+	}
 	if state, err = a.mergeCollection(ctx, collectionGroup, state); err != nil {
 		return rotation, err
 	}

@@ -47,5 +47,5 @@ func checkReplyCount(ctx context.Context, count int) error {
 	if count >= orderConfirmationCount || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return protocol.NewError(protocol.CodeUnreachable, "%d peers sent their directory, expected %d: nothing was revoked", count, orderConfirmationCount)
+	return protocol.NewError(protocol.CodeUnreachable, "%d peers sent their directory, expected %d: nothing was changed", count, orderConfirmationCount)
 }

@@ -201,3 +201,19 @@ func TestReadOfALargeDocumentOutlastsAKeyRotationButNoOverwrite(t *testing.T) {
 	_, err := readAcross(func() { storeVideo(2) })
 	testassert.RequireCode(t, err, protocol.CodeSuperseded)
 }
+
+// The running administrator has no register, and has not yet pulled the orders of the commands.
+func TestKeyRotationFirstLearnsTheOrdersOfOtherAdministrators(t *testing.T) {
+	t.Parallel()
+	cluster, _, _ := startWithLetter(t)
+	revoked := harness.InviteToCollections(t, cluster, protocol.RoleReader, "letters")
+	harness.SpreadOrders(cluster)
+	invited := harness.InviteToCollections(t, cluster, protocol.RoleReader, "letters")
+	cluster.RunCommand("revoke", revoked.ID.String()).ExpectExitCode(0)
+	testassert.RequireValue(cluster.Admin.RotateCollectionKey(t.Context(), loadIssuer(cluster), "letters", client.ResealOptions{Directory: t.TempDir()}))
+	cluster.Admin.GetSession().AccessTable(func(table *directory.Table) {
+		if revokedCount, invitedCount := len(table.Orders.ListKeyGrants(revoked.ID)), len(table.Orders.ListKeyGrants(invited.ID)); revokedCount != 0 || invitedCount != 1 {
+			t.Errorf("the revoked reader has %d grants and the invited one %d, expected 0 and 1", revokedCount, invitedCount)
+		}
+	})
+}

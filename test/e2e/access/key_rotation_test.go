@@ -173,6 +173,8 @@ func interruptRotation(t *testing.T, cluster *testcluster.Cluster, writer *clien
 		if record, err := writer.StatRecord(ctx, stored.Name); err == nil {
 			holder = cluster.GetPeer(record.Holder)
 			holder.Kill()
+		} else {
+			t.Errorf("the writer cannot look up the new version: %v", err)
 		}
 		cancel()
 	}})
