@@ -39,5 +39,8 @@ func (c *Client) CountFormerCopies(ctx context.Context, peer PeerID) (int64, err
 		}
 		return nil
 	})
-	return count.Load(), err
+	if err != nil && ctx.Err() != nil {
+		err = newCancellationError(ctx.Err())
+	}
+	return count.Load(), wrapError("count the former copies of", peer.String(), err)
 }
