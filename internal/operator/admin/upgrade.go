@@ -35,7 +35,7 @@ type Upgrade struct {
 
 	requiredPeerCount int
 	movedByteCount    int64 // On OutdatedPeers.
-	// keptByteCount and storage are the documents and the storage of the upgraded peers that accept copies, as in measureStorage.
+	// keptByteCount and storage are the load and the storage of the upgraded peers that accept copies. Stores count parity as load.
 	keptByteCount, storage float64
 }
 
@@ -62,10 +62,10 @@ func (s *Survey) planUpgrade() *Upgrade {
 		switch {
 		case peer.isBelowFormat(protocol.NewestFormat):
 			upgrade.OutdatedPeers = append(upgrade.OutdatedPeers, peer)
-			upgrade.movedByteCount += peer.ByteCount
+			upgrade.movedByteCount += peer.ByteCount + peer.ParityByteCount
 		case peer.State == StateActive && peer.Reason.DescribeFault() == "":
 			upgrade.ReadyPeerCount += countIf(peer.IsDialable)
-			upgrade.keptByteCount, upgrade.storage = upgrade.keptByteCount+float64(peer.ByteCount), upgrade.storage+peer.getStorage()
+			upgrade.keptByteCount, upgrade.storage = upgrade.keptByteCount+float64(peer.ByteCount+peer.ParityByteCount), upgrade.storage+peer.getStorage()
 		}
 	}
 	return upgrade

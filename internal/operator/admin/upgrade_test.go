@@ -29,6 +29,7 @@ func TestUpgradeNeedsEnoughUpgradedPeers(t *testing.T) {
 		"faulty":           {[]Peer{outdated, changePeer(func(peer *Peer) { peer.Reason = protocol.RefusalDamagedDisk })}, false},
 		"too little space": {[]Peer{outdated, changePeer(func(peer *Peer) { peer.availableByteCount = 9 })}, false},
 		"above two thirds": {[]Peer{outdated, changePeer(func(peer *Peer) { peer.ByteCount = 20 })}, false},
+		"with parity":      {[]Peer{outdated, changePeer(func(peer *Peer) { peer.ParityByteCount = 20 })}, false},
 		"outdated, left":   {[]Peer{changePeer(func(peer *Peer) { peer.FormatVersion, peer.State = protocol.FormatBase, StateLeft })}, true},
 	} {
 		survey := &Survey{witnessCount: 3, Peers: append(slices.Repeat([]Peer{ready}, 4), testCase.others...)}
