@@ -102,10 +102,13 @@ func Import(ctx context.Context, archive *client.Client, options ImportOptions, 
 	}
 	job.importTagFiles(ctx)
 	err = job.importItems(ctx, partitions, job.selectRemainingItem)
-	if err != nil || options.NoWait {
-		return err
+	if err == nil && !options.NoWait {
+		err = job.awaitProtection(ctx, partitions)
 	}
-	return job.awaitProtection(ctx, partitions)
+	if err == nil {
+		job.detectConcurrentBags(ctx)
+	}
+	return cmp.Or(err, ctx.Err())
 }
 
 // importItems returns when every selected item has an outcome.

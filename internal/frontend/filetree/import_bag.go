@@ -175,7 +175,12 @@ func (j *importer) importTagFiles(ctx context.Context) {
 	if len(j.bags) == 0 || !j.checksBags() {
 		return
 	}
-	j.inspectBagPrefixes(ctx)
+	if j.archive.IsWriteOnly() {
+		j.inspectBagPrefixes(ctx, j.probeTagDocuments)
+	} else {
+		j.inspectBagPrefixes(ctx, j.listBagDocuments)
+	}
+	defer j.detectConcurrentBags(ctx)
 	for _, isStored := range []bool{true, false} {
 		itemsByGroup := map[client.GroupID][]importItem{}
 		for _, bag := range j.bags {
@@ -198,8 +203,16 @@ func (j *importer) importTagFiles(ctx context.Context) {
 	}
 }
 
+// detectConcurrentBags refuses each bag whose prefix has gained a manifest of another one. Two bags need not
+// share a name whose precondition could decide between them, so it follows the tag files, and again the payload.
+func (j *importer) detectConcurrentBags(ctx context.Context) {
+	if len(j.bags) > 0 && j.checksBags() {
+		j.inspectBagPrefixes(ctx, j.probeTagDocuments)
+	}
+}
+
 // inspectBagPrefixes sets storedPaths, and refuses each bag that a document without a file would make invalid.
-func (j *importer) inspectBagPrefixes(ctx context.Context) {
+func (j *importer) inspectBagPrefixes(ctx context.Context, visitNames func(context.Context, func(name string)) error) {
 	normalizedBags := importedBags{} // A file may have its document under another spelling.
 	for path, bag := range j.bags {
 		normalizedBags[norm.NFC.String(path)] = bag
@@ -217,10 +230,6 @@ func (j *importer) inspectBagPrefixes(ctx context.Context) {
 		case !fixity.IsPayload(relative):
 			bag.storedPaths[path] = true
 		}
-	}
-	visitNames := j.listBagDocuments
-	if j.archive.IsWriteOnly() {
-		visitNames = j.probeTagDocuments
 	}
 	if err := visitNames(ctx, visitName); err != nil {
 		for _, bag := range j.bags {
@@ -261,6 +270,8 @@ func (j *importer) probeTagDocuments(ctx context.Context, visitName func(string)
 		exists, err := j.archive.HasRecord(ctx, name)
 		if exists {
 			visitName(name)
+		} else if client.GetCode(err) == client.CodeUnrecovered { // As in a listing. The stores of that group report it.
+			return nil
 		}
 		return err
 	})

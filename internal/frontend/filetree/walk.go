@@ -1,6 +1,7 @@
 package filetree
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"custody/internal/base/fsutil"
+	"custody/internal/frontend/fixity"
 )
 
 // directoryPageSize is the number of entries read at a time. filepath.WalkDir would load a whole directory.
@@ -48,7 +54,36 @@ func (w *walker) recordFailure(ctx context.Context, outcome Outcome, relative st
 	w.tracker.recordFailure(ctx, outcome, w.getLocalPath(relative), err)
 }
 
-func (w *walker) walkTree(ctx context.Context) error { return w.walkDirectory(ctx, treeEntry{}, nil) }
+func (w *walker) walkTree(ctx context.Context) error {
+	return w.walkDirectory(ctx, treeEntry{}, w.loadEnclosingAttributes())
+}
+
+// loadEnclosingAttributes returns the lines for the tree from the attribute file of each bag above root, where an export writes them.
+// Another user may create files above root, as in /tmp, so those cause only a warning.
+func (w *walker) loadEnclosingAttributes() attributeEntries {
+	inherited, prefix := attributeEntries{}, ""
+	for directory, _ := filepath.Abs(w.root); directory != filepath.Dir(directory); {
+		prefix, directory = filepath.Base(directory)+"/"+prefix, filepath.Dir(directory)
+		path := filepath.Join(directory, AttributeFileName)
+		status, err := os.Lstat(path)
+		if err != nil || !fixity.IsBag(directory) {
+			continue
+		}
+		lines, err := attributeEntries{}, errors.New("another user may have written it")
+		if fsutil.IsOwnFile(status) {
+			lines, err = readAttributeFile(path)
+		}
+		if err != nil {
+			w.tracker.reportWarning("the content types and metadata in %s are ignored, so use the whole bag to keep them: %v", path, err)
+		}
+		for name, entry := range lines {
+			if head, relative := splitName(name, prefix); norm.NFC.String(head) == norm.NFC.String(prefix) {
+				inherited[cmp.Or(relative, rootEntryName)] = entry
+			}
+		}
+	}
+	return inherited
+}
 
 // walkDirectory visits the entries of a directory, and then the directory. inherited has the lines for them from further up.
 func (w *walker) walkDirectory(ctx context.Context, directory treeEntry, inherited attributeEntries) error {

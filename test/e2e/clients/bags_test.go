@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"context"
 	"crypto/md5"
 	"crypto/sha256"
 	"fmt"
@@ -8,11 +9,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"custody/client"
 	"custody/internal/frontend/filetree"
 	"custody/internal/protocol"
+	"custody/test/breakpoint"
 	"custody/test/e2e/harness"
 	"custody/test/testassert"
 	"custody/test/testcluster"
@@ -69,6 +72,8 @@ func TestBagKeepsItsPayloadAndItsMetadataInAnExport(t *testing.T) {
 		harness.ExpectFileTree(t, exported, expected)
 	}
 	cluster.RunCommand("import", filepath.Join(exported, "box"), "b/new").ExpectExitCode(0)
+	cluster.RunCommand("import", filepath.Join(exported, "box/data/plain"), "b/part", "--skip-bag-check").ExpectExitCode(0)
+	expectAttributes(t, cluster, "b/part/note", "text/plain", map[string]string{"title": "Note"})
 	for name, title := range titles {
 		expectAttributes(t, cluster, "b/new/data/"+name, "text/plain", map[string]string{"title": title})
 	}
@@ -118,4 +123,21 @@ func TestRefusedBagLeavesTheStoredOneValid(t *testing.T) {
 	cluster.RunCommand("import", writeTemporaryTree(t, extended), "reports/box", "--profile", writer.Path, "--overwrite").ExpectExitCode(0)
 	cluster.RunCommand("export", "reports/box", exported, "--profile", writer.Path, "--overwrite").ExpectExitCode(0)
 	harness.ExpectFileTree(t, exported, extended)
+}
+
+func TestImportReportsABagThatAConcurrentOneHasInvalidated(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{UsesBreakpoints: true, PausesRotation: true})
+	cluster.PutDocuments(testcluster.Documents{"b/first": nil}) // The marker of the bucket must not reach the breakpoint.
+	command := cluster.NewCommand("import", writeTemporaryTree(t, createBag("", "sha256", map[string]string{"letter": "letter"})), "b/box")
+	testassert.RequireNoError(t, cluster.Breakpoints.Arm(breakpoint.ReceiverWritesKeys))
+	testassert.RequireNoError(t, command.Start())
+	cluster.WaitUntil("a receiver has a tag file", func(context.Context) error { return cluster.Breakpoints.CheckStopped() })
+	testassert.RequireNoError(t, command.Process.Signal(syscall.SIGSTOP))
+	cluster.WaitForStoppedProcess(command.Process.Pid)
+	testassert.RequireNoError(t, cluster.Breakpoints.Release())
+	cluster.PutDocuments(testcluster.Documents{"b/box/manifest-md5.txt": []byte("of another bag")})
+	testassert.RequireNoError(t, command.Process.Signal(syscall.SIGCONT))
+	harness.ExpectOutputText(t, command.WaitForOutput().ExpectExitCode(1).Stderr, "manifest-md5.txt")
+	harness.ExpectListedNames(t, cluster.Client, client.ListOptions{Prefix: "b/box/data/"})
 }
