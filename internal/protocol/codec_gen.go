@@ -1595,8 +1595,8 @@ func (z *ChunkPrefix) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChunkStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendInt64(o, z.Count)
 	o = msgp.AppendInt64(o, z.UnprotectedCount)
 	o = msgp.AppendInt64(o, z.UnprotectedManifestCount)
@@ -1607,6 +1607,18 @@ func (z *ChunkStatus) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Incomplete[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Incomplete", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OpenUploads)))
+	for za0002 := range z.OpenUploads {
+		o = msgp.AppendBytes(o, (z.OpenUploads[za0002])[:])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unlisted)))
+	for za0004 := range z.Unlisted {
+		o, err = z.Unlisted[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unlisted", za0004)
 			return
 		}
 	}
@@ -1683,6 +1695,48 @@ func (z *ChunkStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OpenUploads")
+			return
+		}
+		if cap(z.OpenUploads) >= int(zb0003) {
+			z.OpenUploads = (z.OpenUploads)[:zb0003]
+		} else {
+			z.OpenUploads = make([]ChunkPrefix, zb0003)
+		}
+		for za0002 := range z.OpenUploads {
+			bts, err = msgp.ReadExactBytes(bts, (z.OpenUploads[za0002])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "OpenUploads", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unlisted")
+			return
+		}
+		if cap(z.Unlisted) >= int(zb0004) {
+			z.Unlisted = (z.Unlisted)[:zb0004]
+		} else {
+			z.Unlisted = make([]UnlistedChunkLoad, zb0004)
+		}
+		for za0004 := range z.Unlisted {
+			bts, err = z.Unlisted[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unlisted", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1700,6 +1754,10 @@ func (z *ChunkStatus) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Incomplete {
 		s += z.Incomplete[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.OpenUploads) * (14 * (msgp.ByteSize))) + msgp.ArrayHeaderSize
+	for za0004 := range z.Unlisted {
+		s += z.Unlisted[za0004].Msgsize()
 	}
 	return
 }
@@ -23621,6 +23679,72 @@ func (z *UnlabelledBytesStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UnlabelledBytesStatus) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z UnlistedChunkLoad) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.Holder))
+	o = msgp.AppendInt64(o, z.Count)
+	o = msgp.AppendInt64(o, z.DamagedCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UnlistedChunkLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holder")
+				return
+			}
+			z.Holder = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Count, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DamagedCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DamagedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z UnlistedChunkLoad) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -129,6 +129,16 @@ type ChunkStatus struct {
 	OrphanedCount   int64     // Of the chunks that no upload and no manifest names.
 	IncompleteCount int64     // Of the manifests that lack the record of a chunk.
 	Incomplete      []CopyRef // At most MaxBatchCount of those.
+	// OpenUploads and Unlisted describe the chunks that no document lists, whose loss is that of no document.
+	OpenUploads []ChunkPrefix
+	Unlisted    []UnlistedChunkLoad
+}
+
+// UnlistedChunkLoad counts the chunks of one holder that are released or in an open upload, and that could not be decoded without it.
+type UnlistedChunkLoad struct {
+	Holder       PeerID
+	Count        int64
+	DamagedCount int64 // The part of Count that is damaged, and cannot be decoded now.
 }
 
 // StoredUpload is the replicated state of an open upload.

@@ -127,6 +127,9 @@ func (r *reader) getGroupStatus(caller protocol.Caller, query *protocol.GetGroup
 	excluded := stripes.NewExclusion(r.listExcludedHolders(caller, query.ExcludedHolders))
 	r.leader.GetLedger().GetStripes().CompleteStatus(status, query.IncludeHolders, excluded)
 	r.countAwaitingDocuments(status.Holders, excluded)
+	if query.IncludeHolders {
+		r.leader.GetLedger().GetUploads().AddUnlistedChunks(&status.Chunks, excluded)
+	}
 	for index, load := range status.Holders {
 		if caller.Role == protocol.RoleAdministrator && r.table.Peers.IsAbsent(load.Holder) {
 			record, _ := r.table.Peers.GetPeer(load.Holder)

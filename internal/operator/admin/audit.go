@@ -49,7 +49,7 @@ func (a *Admin) AuditArchive(ctx context.Context, options AuditOptions) (*AuditR
 	options.SampleSize = cmp.Or(options.SampleSize, DefaultSampleSize)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	run := &audit{admin: a.copyWithRetriers(ctx), options: options, counts: map[FindingKind]int64{}}
+	run := &audit{admin: a.copyWithRetriers(ctx), options: options, counts: map[FindingKind]int64{}, openUploads: map[protocol.ChunkPrefix]bool{}}
 	groups := slices.DeleteFunc(a.GetArchive().ListGroupIDs(), func(id protocol.GroupID) bool { return !options.Shard.ContainsNumber(uint64(id)) })
 	peers, err := a.probeAuditTargets(ctx, run, groups, absentPeerTimeout)
 	if err != nil {
@@ -148,6 +148,8 @@ type audit struct {
 	mutex  sync.Mutex
 	report AuditReport
 	counts map[FindingKind]int64
+	// openUploads has those that were open before the listing of their group.
+	openUploads map[protocol.ChunkPrefix]bool
 	// keptCopies are those that the groups list, and undecidedCopies those that stayed on one disk.
 	keptCopies      []RecordedCopy
 	undecidedCopies []protocol.CopyRef
@@ -186,8 +188,9 @@ func (r *audit) addFindings(kind FindingKind, group protocol.GroupID, peer proto
 		r.undecidedCopies = append(r.undecidedCopies, copies...)
 	}
 	for _, ref := range copies {
-		if sealing.IsBucketMarker(ref.Object) && kind != FindingDuplicate && kind != FindingUndecided && kind != FindingWrongStripe {
-			continue // A bucket needs only its record.
+		isUnneeded := sealing.IsBucketMarker(ref.Object) || kind != FindingOverdue && ref.Object.IsChunk() && r.openUploads[ref.Object.GetChunkPrefix()]
+		if isUnneeded && kind != FindingDuplicate && kind != FindingUndecided && kind != FindingWrongStripe {
+			continue // A bucket needs only its record, and an upload that lacks a chunk is never published.
 		}
 		if r.counts[kind]++; r.counts[kind] <= maxFindingCount {
 			r.report.Findings = append(r.report.Findings, Finding{Kind: kind, Object: ref.Object, Group: group, Peer: peer, Transfer: ref.Transfer, ObjectKind: ref.Object.GetKind()})

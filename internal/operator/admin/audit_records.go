@@ -68,6 +68,11 @@ func (r *audit) checkGroup(ctx context.Context, group protocol.GroupID) error {
 			r.addToCount(&r.report.RebuiltCopyCount, int(load.RebuiltCount))
 		}
 	}
+	r.mutex.Lock()
+	for _, upload := range status.Chunks.OpenUploads {
+		r.openUploads[upload] = true
+	}
+	r.mutex.Unlock()
 	r.addFindings(FindingMissing, group, 0, status.Chunks.Incomplete...) // No peer has the chunk.
 	settings := r.admin.GetSettings()
 	maxHoldDuration := settings.GetEpoch() + protocol.GracePeriod

@@ -84,6 +84,13 @@ func (s *groupSweep) addGroup(group Group, status *protocol.GroupStatus) {
 	for _, load := range status.Holders {
 		s.loads[load.Holder] = s.loads[load.Holder].addGroupLoad(load, status.Recovering)
 	}
+	for _, unlisted := range status.Chunks.Unlisted {
+		load := s.loads[unlisted.Holder]
+		if load.unlistedChunkCount += unlisted.Count; !status.Recovering {
+			load.lostCount -= unlisted.DamagedCount
+		}
+		s.loads[unlisted.Holder] = load
+	}
 	for _, holder := range status.KeptHolders {
 		load := s.loads[holder]
 		load.keptCount++

@@ -15,6 +15,8 @@ type holderLoad struct {
 	// These are the parts of objectCount and of damagedCount that parity decodes without this holder.
 	decodableCount, decodableDamagedCount int64
 	awaitingShardsCount                   int64 // As in protocol.HolderLoad.
+	// unlistedChunkCount is the part of objectCount that is not decodable, and belongs to no document. lostCount excludes it.
+	unlistedChunkCount int64
 	// objectCount and byteCount exclude parity.
 	parityCount, parityByteCount int64
 	restingByteCount             int64 // As in protocol.HolderLoad.
@@ -85,7 +87,7 @@ func (s *Survey) addHolderLoads(loads map[protocol.PeerID]holderLoad) {
 		peer.OverdueCount = max(peer.OverdueCount, min(admittedCount, load.objectCount))
 		s.Status.OverdueCount += peer.OverdueCount - load.overdueCount
 		peer.DecodableCount = min(load.decodableCount, load.objectCount-load.lostCount)
-		dependentCount := load.objectCount - load.lostCount - peer.DecodableCount
+		dependentCount := max(load.objectCount-load.lostCount-peer.DecodableCount-load.unlistedChunkCount, 0)
 		switch {
 		case peer.IsReachable || peer.isUnpolled:
 			peer.StrandedCount, peer.DecodableCount = min(peer.unreadableCount, dependentCount), load.decodableDamagedCount

@@ -1,8 +1,6 @@
 package clients
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -12,7 +10,7 @@ import (
 	"custody/test/testcluster"
 )
 
-func TestKnownIssueChunksOfAnOpenUploadCountAsLostDocuments(t *testing.T) {
+func TestChunksOfAnOpenUploadAreNoLostDocuments(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
 	upload := testassert.RequireValue(cluster.Client.BeginUpload(t.Context(), videoName))
@@ -25,18 +23,18 @@ func TestKnownIssueChunksOfAnOpenUploadCountAsLostDocuments(t *testing.T) {
 			}
 		}
 	}
-	findFalseLoss := func(condition string, state admin.PeerState) error {
+	expectNoLoss := func(condition string, state admin.PeerState) {
+		t.Helper()
 		status := cluster.WaitForSurvey(condition, func(survey *admin.Survey) bool {
 			return !survey.Status.IsPartial && harness.FindSurveyedPeer(survey, holder.ID).State == state
 		}).Status
 		report := testassert.RequireValue(cluster.Admin.AuditArchive(t.Context(), admin.AuditOptions{}))
 		if counts := [...]int64{status.LostCount, status.StrandedCount, report.LostCount, report.StrandedCount}; counts != [4]int64{} {
-			return fmt.Errorf("once %s, the lost and stranded counts of the status and the audit are %v, expected zeros", condition, counts)
+			t.Errorf("once %s, the lost and stranded counts of the status and the audit are %v, expected zeros", condition, counts)
 		}
-		return nil
 	}
 	holder.Kill()
-	violation := findFalseLoss("the holder is unreachable", admin.StateUnreachable)
+	expectNoLoss("the holder is unreachable", admin.StateUnreachable)
 	harness.KillAndRevokePeers(cluster, holder)
-	testassert.ExpectKnownIssue(t, errors.Join(violation, findFalseLoss("the holder is revoked", admin.StateRevoked)))
+	expectNoLoss("the holder is revoked", admin.StateRevoked)
 }

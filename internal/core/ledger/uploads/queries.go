@@ -1,6 +1,7 @@
 package uploads
 
 import (
+	"maps"
 	"slices"
 
 	"custody/internal/core/ledger/records"
@@ -67,6 +68,43 @@ func (t *Table) GetStatus() (status protocol.ChunkStatus) {
 		status.OrphanedCount = int64(len(t.ListOrphanedChunks()))
 	}
 	return status
+}
+
+// AddUnlistedChunks completes the result of GetStatus.
+func (t *Table) AddUnlistedChunks(status *protocol.ChunkStatus, excluded stripes.Exclusion) {
+	isDecodable := func(chunk *records.Object, excluded stripes.Exclusion) bool {
+		described := protocol.Record{Damage: chunk.Damage}
+		t.ledger.Stripes.DescribeProtection(chunk, &described, excluded)
+		return described.IsDecodable
+	}
+	indexes, exclusions := map[protocol.PeerID]int{}, []stripes.Exclusion{}
+	addChunk := func(chunk *records.Object) {
+		holder := t.ledger.Records.GetHolder(chunk)
+		index, isListed := indexes[holder]
+		if !isListed {
+			index, indexes[holder] = len(status.Unlisted), len(status.Unlisted)
+			status.Unlisted, exclusions = append(status.Unlisted, protocol.UnlistedChunkLoad{Holder: holder}), append(exclusions, stripes.Exclusion{holder: true})
+			maps.Copy(exclusions[index], excluded)
+		}
+		if load := &status.Unlisted[index]; !isDecodable(chunk, exclusions[index]) {
+			if load.Count++; chunk.Damage != protocol.CodeOK && !isDecodable(chunk, excluded) {
+				load.DamagedCount++
+			}
+		}
+	}
+	for _, upload := range t.ListUploads() {
+		status.OpenUploads = append(status.OpenUploads, upload.Upload)
+		for chunk := range t.ledger.Records.IterateChunks(upload.Upload, 0) {
+			if !t.IsReleased(chunk.Label.Object) {
+				addChunk(chunk)
+			}
+		}
+	}
+	for _, id := range t.listReleased() {
+		if chunk := t.ledger.Records.FindObject(id); chunk != nil {
+			addChunk(chunk)
+		}
+	}
 }
 
 // ListChunks returns one page of the chunks of an upload, without the released ones.
