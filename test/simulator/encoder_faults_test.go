@@ -8,6 +8,7 @@ import (
 
 	"custody/internal/core/holder"
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 // awaitedShape has the default epoch, so that no periodic review of the holders replaces an encoder.
@@ -151,6 +152,44 @@ func TestPeerThatCanDecodeAStripeBecomesNoWitness(t *testing.T) {
 		}
 		c.assertTrue(len(encoder.disk.copies) >= protocol.MinColumnCount, "the encoder has %d shards, so the test shows nothing", len(encoder.disk.copies))
 	})
+}
+
+// No other peer creates a replica, and the encoder cannot hand off its parity.
+func TestKnownIssueOnlyCandidateBecomesAWitnessAlthoughItCanDecode(t *testing.T) {
+	t.Parallel()
+	size := awaitedShape
+	size.peerCount, size.witnessCount, size.objectCount = 11, 3, 1
+	var violation error
+	runScript(t, size, func(c *cluster) {
+		encoder := c.waitForFirstEncoder(stepDerivationStarted, c.objects)
+		c.holdMessages(func(from, to *host, message protocol.Message) bool {
+			_, isRecruitment := message.(*protocol.CreateReplica)
+			return isRecruitment && to != encoder || from == encoder && isGroupRequest[*protocol.PrepareHandoff](from, to, message)
+		})
+		_, followers := c.getRoles()
+		followers[0].destroyHost()
+		if c.RunUntil(5*time.Minute, func() bool { return c.isWitness(encoder, 0) }) && len(encoder.disk.copies) >= protocol.MinColumnCount {
+			violation = fmt.Errorf("witness %s has %d shards of a stripe of its group", encoder, len(encoder.disk.copies))
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestKnownIssueEncoderWhoseUplinkSlowsDownKeepsItsParity(t *testing.T) {
+	t.Parallel()
+	size := awaitedShape
+	size.objectCount = 1
+	var violation error
+	runScript(t, size, func(c *cluster) {
+		c.RunFor(10 * time.Second)
+		c.loadObjects(1 << 20)
+		encoder, _ := c.waitForEncoderStep(stepKeysWriting)
+		encoder.uplink.rate = 32 << 10
+		if err := catchViolation("the protection is", func() { c.pollProtection(2*time.Minute, c.objects...) }); err != nil {
+			violation = err
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestSmallDocumentsDoNotWaitForALargeOneWhoseParityFitsNowhere(t *testing.T) {
