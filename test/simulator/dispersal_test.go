@@ -98,3 +98,29 @@ func TestKnownIssueHandoffToTheLastHolderMakesItsLossFatal(t *testing.T) {
 	})
 	testassert.ExpectKnownIssue(t, violation)
 }
+
+// The marks of a mass failure are paced, so they follow the directory late.
+func TestNoReplyCountsTheShardsOfAbsentPeers(t *testing.T) {
+	t.Parallel()
+	size := repairShape
+	size.peerCount, size.epoch = 14, 10*time.Minute
+	runOneSeed(t, size, func(c *cluster) {
+		c.freezeFullStripes()
+		id := c.objects[0]
+		absent := c.listHosts(func(h *host) bool { return h != c.getHolder(id) && !c.isWitness(h, 0) })
+		for _, h := range absent {
+			h.crashPeer(true)
+		}
+		c.waitForCondition(10*time.Minute, "the leader lists the peers as absent", func() bool {
+			return !slices.ContainsFunc(absent, func(h *host) bool { return !c.getLeader().table.Peers.IsAbsent(h.record.ID) })
+		})
+		c.assertTrue(c.getStripeTable().GetProtection(c.oracle.objects[id].record.Label.GetRef()) == protocol.ProtectionComplete, "the marks already show the absences")
+		record, err := requestGroup[*protocol.Record](c, c.clients[0], &protocol.GetRecord{Object: id})
+		c.assertNoError(err)
+		page, err := requestGroup[*protocol.RecordPage](c, c.clients[0], &protocol.ListRecords{})
+		c.assertNoError(err)
+		isListed := slices.ContainsFunc(page.Records, func(listed protocol.Record) bool { return listed.Label.Object == id && listed.IsProtected })
+		isComplete := c.awaitProtection(id).States[0] == protocol.ProtectionComplete
+		c.assertTrue(!record.IsProtected && !isListed && !isComplete, "the record, the listing and the wait report protection %t, %t and %t, expected none", record.IsProtected, isListed, isComplete)
+	})
+}

@@ -35,7 +35,7 @@ func (c *cluster) queryParityStatus() protocol.ParityStatus {
 // getCommittedParityStatus is queryParityStatus without the leader's own fields, and without a request.
 func (c *cluster) getCommittedParityStatus() protocol.ParityStatus {
 	status := c.oracle.groups[0].ledger.GetStatus(&protocol.GetGroupStatus{}, 0, 0)
-	c.getStripeTable().CompleteStatus(status, false, stripes.Exclusion{})
+	c.getStripeTable().CompleteStatus(status, false, nil)
 	return status.Parity
 }
 

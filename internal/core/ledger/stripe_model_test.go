@@ -185,7 +185,7 @@ func (m *stripeModel) checkCounts() {
 		if len(slices.Collect(m.stripes.IterateStripesOf(shard))) == 0 {
 			unstriped = append(unstriped, shard)
 		}
-		if !m.stripes.SurvivesAnyHolder(shard) {
+		if !m.stripes.SurvivesAnyHolder(shard, nil) {
 			expected.UnprotectedCount++
 			if m.stripes.HasEstablishedStripe(shard) {
 				expected.WeakCount++

@@ -39,6 +39,22 @@ func (c leaderContext) countPresentHolders() int {
 	return holderCount
 }
 
+func (c leaderContext) isAway(holder protocol.PeerID) bool {
+	return c.table.Peers.IsAbsent(holder) || c.table.Peers.IsRetired(holder)
+}
+
+// dependsOnAbsentShards takes a document or chunk that the ledger calls protected. Its marks follow the directory only after a ping, and late in a mass failure.
+func (c leaderContext) dependsOnAbsentShards(part *records.Object) bool {
+	return !c.getStripes().SurvivesAnyHolder(part, c.isAway)
+}
+
+func (c leaderContext) discountAbsentShards(record *protocol.Record) {
+	if stored := c.leader.GetLedger().GetRecords(); record.IsProtected {
+		parts, _ := stored.ListParts(stored.FindObject(record.Label.Object))
+		record.IsProtected = !slices.ContainsFunc(parts, c.dependsOnAbsentShards)
+	}
+}
+
 // getObstacle takes the unstriped documents that the caller asks about.
 func (p *parityPlanner) getObstacle(unstriped iter.Seq[*records.Object]) protocol.ParityObstacle {
 	switch {
@@ -118,8 +134,8 @@ func (p *parityPlanner) getProtection(ref protocol.CopyRef) (state protocol.Prot
 		switch partState := p.getStripes().GetProtection(part.Label.GetRef()); {
 		case !isComplete || partState == protocol.ProtectionStranded:
 			return protocol.ProtectionStranded, nil
-		case partState == protocol.ProtectionPending:
-			state, pending = partState, append(pending, part)
+		case partState == protocol.ProtectionPending || p.dependsOnAbsentShards(part):
+			state, pending = protocol.ProtectionPending, append(pending, part)
 		}
 	}
 	return state, pending

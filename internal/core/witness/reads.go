@@ -56,6 +56,7 @@ func (r *reader) answerQuery(caller protocol.Caller, query protocol.Message, rep
 				return err
 			}
 			record, err := r.leader.GetLedger().GetProtectedRecord(request.Object)
+			r.discountAbsentShards(&record)
 			return selectReply(&record, err)
 		})
 	case *protocol.GetStripes:
@@ -78,7 +79,11 @@ func (r *reader) answerQuery(caller protocol.Caller, query protocol.Message, rep
 			}
 			query := *request
 			query.ExcludedHolders = r.listExcludedHolders(caller, request.ExcludedHolders)
-			return r.leader.GetLedger().ListRecords(&query)
+			page := r.leader.GetLedger().ListRecords(&query)
+			for index := range page.Records {
+				r.discountAbsentShards(&page.Records[index])
+			}
+			return page
 		})
 	default:
 		reply(protocol.NewError(protocol.CodeInvalid, "%s is not a group request", protocol.GetMessageName(query)))
@@ -102,9 +107,7 @@ func (r *reader) listExcludedHolders(caller protocol.Caller, requested []protoco
 	if caller.Role != protocol.RoleAdministrator || stored.GetParityByteCount() == 0 {
 		return requested
 	}
-	isPresent := func(holder protocol.PeerID) bool {
-		return !r.table.Peers.IsAbsent(holder) && !r.table.Peers.IsRetired(holder)
-	}
+	isPresent := func(holder protocol.PeerID) bool { return !r.isAway(holder) }
 	return append(slices.DeleteFunc(slices.Sorted(maps.Keys(stored.CollectHolders())), isPresent), requested...)
 }
 

@@ -46,7 +46,7 @@ func (r *reader) countAwaitingDocuments(loads []protocol.HolderLoad, excluded st
 		return
 	}
 	isAvailable := func(shard *records.Object) bool {
-		return table.GetAvailability(shard) == stripes.Available && !excluded[stored.GetHolder(shard)]
+		return table.GetAvailability(shard) == stripes.Available && !excluded.HasHolder(stored.GetHolder(shard))
 	}
 	for document := range stored.IterateObjectsOf(func(holder protocol.PeerID) bool { return affected[holder] != nil }) {
 		isGone := !document.Label.Object.IsParity() && document.Damage != protocol.CodeUnrecovered && !r.mayReturn(document)

@@ -17,11 +17,7 @@ func (t *Table) HasEstablishedStripe(document *records.Object) bool {
 
 // SurvivesAnyHolder reports whether a document is protected: an established stripe gives it an available tolerance of at least 1.
 // Every report of that follows this one rule.
-func (t *Table) SurvivesAnyHolder(document *records.Object) bool {
-	return t.isProtectedWithout(document, nil)
-}
-
-func (t *Table) isProtectedWithout(document *records.Object, excluded Exclusion) bool {
+func (t *Table) SurvivesAnyHolder(document *records.Object, excluded Exclusion) bool {
 	for s := range t.IterateStripesOf(document) {
 		if s.IsEstablished {
 			m := t.mapShards(s)
@@ -70,7 +66,7 @@ func (t *Table) IsDecodableFrom(document *records.Object, isUsable func(shard *r
 func (t *Table) isDecodableWithout(document *records.Object, excluded Exclusion) bool {
 	for s := range t.IterateStripesOf(document) {
 		available := newShardSet(s.AvailableMembers, s.AvailableRows)
-		if len(excluded) > 0 {
+		if excluded != nil {
 			m := t.mapShards(s)
 			m.excludeHolders(excluded)
 			available = m.available
@@ -85,7 +81,7 @@ func (t *Table) isDecodableWithout(document *records.Object, excluded Exclusion)
 // DescribeProtection sets IsProtected and IsDecodable in the record of source. No client may decode a record that it may not read.
 func (t *Table) DescribeProtection(source *records.Object, record *protocol.Record, excluded Exclusion) {
 	if !source.Label.Object.IsParity() {
-		record.IsProtected, record.IsDecodable = t.isProtectedWithout(source, excluded), record.Damage != protocol.CodeUnrecovered && t.isDecodableWithout(source, excluded)
+		record.IsProtected, record.IsDecodable = t.SurvivesAnyHolder(source, excluded), record.Damage != protocol.CodeUnrecovered && t.isDecodableWithout(source, excluded)
 	}
 }
 
@@ -94,7 +90,7 @@ func (t *Table) GetProtection(ref protocol.CopyRef) protocol.ProtectionState {
 	switch document := t.records.FindObject(ref.Object); {
 	case document == nil || document.Label.Version != ref.Version:
 		return protocol.ProtectionReplaced
-	case t.SurvivesAnyHolder(document):
+	case t.SurvivesAnyHolder(document, nil):
 		return protocol.ProtectionComplete
 	case t.GetAvailability(document) != Available && !t.IsDecodable(document):
 		return protocol.ProtectionStranded

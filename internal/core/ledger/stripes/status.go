@@ -21,16 +21,22 @@ type census struct {
 	decodableDamagedCounts map[protocol.PeerID]int64
 }
 
-// Exclusion is a set of holders that one query treats as missing, in addition to the marked ones.
-type Exclusion map[protocol.PeerID]bool
+// Exclusion accepts the holders that one query treats as missing, in addition to the marked ones. nil accepts none.
+type Exclusion func(holder protocol.PeerID) bool
+
+// HasHolder reports whether holder is excluded.
+func (e Exclusion) HasHolder(holder protocol.PeerID) bool { return e != nil && e(holder) }
 
 // NewExclusion returns the set of holders.
 func NewExclusion(holders []protocol.PeerID) Exclusion {
-	excluded := Exclusion{}
+	if len(holders) == 0 {
+		return nil
+	}
+	excluded := map[protocol.PeerID]bool{}
 	for _, holder := range holders {
 		excluded[holder] = true
 	}
-	return excluded
+	return func(holder protocol.PeerID) bool { return excluded[holder] }
 }
 
 // CompleteStatus adds what the stripes show to a summary of the records. With includesHolders, status.Holders must list each recorded holder.
@@ -41,7 +47,7 @@ func (t *Table) CompleteStatus(status *protocol.GroupStatus, includesHolders boo
 	parity.UnprotectedCount, parity.WeakCount = status.ObjectCount-counted.protectedCount, counted.establishedCount-counted.protectedCount
 	parity.UndecodableCount = t.records.CountUnavailableDocuments(func(holder protocol.PeerID) bool {
 		_, isMarked := t.missingHolders[holder]
-		return isMarked || excluded[holder]
+		return isMarked || excluded.HasHolder(holder)
 	}) - counted.rescuedCount
 	if counted.establishedCount > 0 {
 		parity.ToleratedLossCount = counted.toleratedLossCount
@@ -105,7 +111,7 @@ func (c *census) measureStripe(measured *censusStripe, s *Stripe) {
 func (c *census) countMember(t *Table, stripe *Stripe, slot protocol.Slot, newest *censusStripe) {
 	column := stripe.getColumn(slot)
 	member := c.copies[column.member]
-	holder, isAvailable := member.Holder, stripe.AvailableMembers.HasSlot(slot) && !c.excluded[member.Holder]
+	holder, isAvailable := member.Holder, stripe.AvailableMembers.HasSlot(slot) && !c.excluded.HasHolder(member.Holder)
 	mayDecode := member.Damage != protocol.CodeUnrecovered
 	isEstablished, survivesHolder, tolerance := false, false, 0
 	for index := stripe.index; index != 0; {

@@ -91,8 +91,8 @@ func (m *shardMap) moveShards(moved shardSet, receiver protocol.PeerID) {
 
 // excludeHolders makes the shards on excluded unavailable.
 func (m *shardMap) excludeHolders(excluded Exclusion) {
-	for rest := m.available; len(excluded) > 0 && rest != 0; rest &= rest - 1 {
-		if excluded[m.holders[rest.getFirstIndex()]] {
+	for rest := m.available; excluded != nil && rest != 0; rest &= rest - 1 {
+		if excluded(m.holders[rest.getFirstIndex()]) {
 			m.available &^= rest & -rest
 		}
 	}

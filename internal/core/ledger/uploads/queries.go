@@ -17,7 +17,7 @@ func (t *Table) DescribeProtection(source *records.Object, record *protocol.Reco
 	t.ledger.Stripes.DescribeProtection(source, record, excluded)
 	if record.IsProtected && t.ledger.Records.GetManifestLink(source).IsManifest() {
 		parts, isComplete := t.ledger.Records.ListParts(source)
-		record.IsProtected = isComplete && !slices.ContainsFunc(parts, func(part *records.Object) bool { return !t.ledger.Stripes.SurvivesAnyHolder(part) })
+		record.IsProtected = isComplete && !slices.ContainsFunc(parts, func(part *records.Object) bool { return !t.ledger.Stripes.SurvivesAnyHolder(part, excluded) })
 	}
 }
 
@@ -46,7 +46,7 @@ func (t *Table) GetStatus() (status protocol.ChunkStatus) {
 	if status.Count == 0 && recovery == nil {
 		return status
 	}
-	isUnprotected := func(part *records.Object) bool { return !t.ledger.Stripes.SurvivesAnyHolder(part) }
+	isUnprotected := func(part *records.Object) bool { return !t.ledger.Stripes.SurvivesAnyHolder(part, nil) }
 	for current := range stored.IterateContents(protocol.ObjectID{}) {
 		if current.Label.Object.IsChunk() && isUnprotected(current) {
 			status.UnprotectedCount++
