@@ -60,6 +60,7 @@ var (
 	parityFixture         = fixture{"testdata/v1/parity_record", "testdata/v1/parity_ledger", listParityCommands()}
 	uploadFixture         = fixture{"testdata/v1/upload_record", "testdata/v1/upload_ledger", listUploadCommands()}
 	trimFixture           = fixture{"testdata/v1/trim_record", "testdata/v1/trim_ledger", listTrimCommands()}
+	policyFixture         = fixture{"testdata/v1/policy_record", "testdata/v1/policy_ledger", listPolicyCommands()}
 	fixtureCollectionName = protocol.SealedName{}.AppendSegment([]byte("name"))
 	collectionFixture     = fixture{"testdata/v1/collection_record", "testdata/v1/collection_ledger", []protocol.Command{
 		&protocol.RaiseFormat{Version: protocol.FormatVersioned},
@@ -128,6 +129,12 @@ func listParityCommands() []protocol.Command {
 		&protocol.MarkHolders{Missing: []protocol.PeerID{1}}, &protocol.MarkHolders{Elapsed: 9},
 		&protocol.PrepareDerivation{Encoder: 1, GroupCount: 1, Stripes: []protocol.StripePlan{{ID: 7, ParitySlots: 0b110}}},
 	}
+}
+
+// listPolicyCommands encodes the stripe of listParityCommands, and then logs a policy in the format that has one.
+func listPolicyCommands() []protocol.Command {
+	return append(listParityCommands()[:6:6],
+		&protocol.RaiseFormat{Version: protocol.FormatTolerance}, &protocol.SetParityPolicy{Policy: protocol.ParityPolicy{TargetTolerance: 2, IsFull: true}})
 }
 
 // listUploadCommands publishes one of the two chunks of upload 1, ends upload 2, and leaves upload 3 idle.
@@ -269,6 +276,13 @@ func TestRecordOfUploadsReplaysToItsSnapshot(t *testing.T) {
 	}
 }
 
+func TestRecordOfPolicyReplaysToItsSnapshot(t *testing.T) {
+	table, expected := policyFixture.replayRecord(t).GetStripes(), protocol.ParityPolicy{TargetTolerance: 2, IsFull: true}
+	if table.GetPolicy() != expected || table.GetStripeCount() != 1 {
+		t.Errorf("the snapshot has %d stripes and the policy %+v, expected 1 and %+v", table.GetStripeCount(), table.GetPolicy(), expected)
+	}
+}
+
 func TestRecordOfTrimReplaysToItsSnapshot(t *testing.T) {
 	if count := trimFixture.replayRecord(t).GetRecords().GetChunkCount(); count != 2 {
 		t.Errorf("the ledger has %d chunks, expected the listed one and the orphan", count)
@@ -296,7 +310,7 @@ func TestFixtureHasEveryCommand(t *testing.T) {
 	isCovered := map[string]bool{}
 	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands, raiseFixture.commands,
 		forkFixture.commands, disputeFixture.commands, monitorFixture.commands, parityFixture.commands, uploadFixture.commands, collectionFixture.commands,
-		trimFixture.commands) {
+		trimFixture.commands, policyFixture.commands) {
 		isCovered[protocol.GetMessageName(command)] = true
 	}
 	for _, message := range protocol.CreateEmptyMessages() {

@@ -198,6 +198,27 @@ func TestWriteIsStoredAgainIfItsHolderFailsDuringTheWait(t *testing.T) {
 	}
 }
 
+func TestImportKeepsTheEvidenceOfAVersionThatItStoresAgain(t *testing.T) {
+	t.Parallel()
+	const name = "bucket/letter"
+	a, inputPath := startConfirmationArchive(t), harness.WriteInputFile(t, "letter", letterText)
+	a.RunCommand("put", name, inputPath, "--profile", harness.InviteProfile(t, a.Cluster, "depositor").Path).ExpectExitCode(0)
+	type deposit struct{ Evidence, Depositor string }
+	expected := harness.RunReportCommand[deposit](t, a.Cluster, 0, "stat", name)
+	original, table, unblock := a.waitForVersionAfter(name, 0), harness.WriteInputFile(t, "metadata.csv", "path,year\nletter,1921\n"), a.blockParity()
+	result := startWrite(func() error {
+		return convertOutput(a.RunCommand("import", filepath.Dir(inputPath), "bucket", "--metadata", table, "--overwrite"))
+	})
+	first := a.waitForVersionAfter(name, original.Version)
+	harness.KillAndRevokePeers(a.Cluster, a.GetPeer(first.Holder))
+	a.waitForVersionAfter(name, first.Version)
+	unblock()
+	testassert.RequireNoError(t, <-result)
+	if actual := harness.RunReportCommand[deposit](t, a.Cluster, 0, "stat", name); actual != expected || actual.Evidence != "valid" {
+		t.Errorf("the deposit is %+v, expected the valid %+v", actual, expected)
+	}
+}
+
 func TestLostChunkOfAStreamLeavesThePreviousVersion(t *testing.T) {
 	t.Parallel()
 	a := startConfirmationArchive(t)
