@@ -62,9 +62,12 @@ type importer struct {
 	ImportOptions
 	archive *client.Client
 	writer  *client.BulkWriter
-	checker *client.CopyChecker
-	tracker *Tracker
-	bags    importedBags
+	// evidenceWriter takes the overwrites that may keep the evidence of their predecessor. A file cannot restore that,
+	// so this writer keeps each one until parity protects it, unless the import does not wait.
+	evidenceWriter *client.BulkWriter
+	checker        *client.CopyChecker
+	tracker        *Tracker
+	bags           importedBags
 	// storesEveryFile makes the import compare no contents and ask no holder.
 	storesEveryFile bool
 	// replacesUnreachable makes the import store a file again although the holder of its document may return.
@@ -91,8 +94,8 @@ func Import(ctx context.Context, archive *client.Client, options ImportOptions, 
 	job := &importer{ImportOptions: options, archive: archive, writer: archive.NewUnconfirmedBulkWriter(ctx), checker: archive.NewCopyChecker(ctx), tracker: tracker}
 	job.storesEveryFile = options.Force && !options.RepairOnly
 	job.Overwrite, job.replacesUnreachable = options.Overwrite || job.storesEveryFile, options.Force
-	if !options.NoWait {
-		job.waiter = archive.NewProtectionWaiter()
+	if job.evidenceWriter = job.writer; !options.NoWait {
+		job.waiter, job.evidenceWriter = archive.NewProtectionWaiter(), archive.NewBulkWriter(ctx)
 	}
 	job.bags = importedBags{}
 	partitions := newPartitionedPaths(archive.GetGroupCount())
@@ -123,8 +126,13 @@ func (j *importer) importItems(ctx context.Context, partitions *partitionedPaths
 		})
 	}
 	err := workers.Wait()
-	j.writer.Flush()
+	j.flushWriters()
 	return cmp.Or(errors.Join(err, ctx.Err()), j.tracker.checkOutcomes(ctx))
+}
+
+func (j *importer) flushWriters() {
+	j.writer.Flush()
+	j.evidenceWriter.Flush()
 }
 
 func (j *importer) importGroup(ctx context.Context, group client.GroupID, items []importItem) {
@@ -135,6 +143,7 @@ func (j *importer) importGroup(ctx context.Context, group client.GroupID, items 
 	for _, batch := range j.planBatches(items) {
 		j.importBatch(ctx, group, batch, stored, lookupErr)
 	}
+	j.evidenceWriter.FlushGroup(group) // Its stripes need the batches of all classes.
 }
 
 func (j *importer) importBatch(ctx context.Context, group client.GroupID, items []importItem, stored storedDocuments, lookupErr error) {
@@ -321,7 +330,11 @@ func (j *importer) queueStore(ctx context.Context, item importItem, record *clie
 		}
 		return checkSource()
 	}
-	j.writer.Put(item.Name, source, options, func(info client.Info, err error) { j.recordStore(ctx, item, info, err) })
+	writer := j.writer
+	if options.KeepsEvidence && record.HasEvidence {
+		writer = j.evidenceWriter
+	}
+	writer.Put(item.Name, source, options, func(info client.Info, err error) { j.recordStore(ctx, item, info, err) })
 }
 
 // inheritAttributes copies to target what stays true of the attributes of the replaced document.

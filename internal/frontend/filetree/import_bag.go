@@ -193,7 +193,7 @@ func (j *importer) importTagFiles(ctx context.Context) {
 		}
 		groups := slices.Collect(maps.Keys(itemsByGroup))
 		concurrency.VisitIndexes(ctx, len(groups), importWorkerCount, func(index int) { j.importGroup(ctx, groups[index], itemsByGroup[groups[index]]) })
-		j.writer.Flush()
+		j.flushWriters()
 		for _, bag := range j.bags {
 			if bag.hasFailedItem.Load() && !bag.isRefused {
 				bag.isRefused = true

@@ -1,7 +1,6 @@
 package uploads
 
 import (
-	"maps"
 	"slices"
 
 	"custody/internal/core/ledger/records"
@@ -77,16 +76,16 @@ func (t *Table) AddUnlistedChunks(status *protocol.ChunkStatus, excluded stripes
 		t.ledger.Stripes.DescribeProtection(chunk, &described, excluded)
 		return described.IsDecodable
 	}
-	indexes, exclusions := map[protocol.PeerID]int{}, []stripes.Exclusion{}
+	indexes := map[protocol.PeerID]int{}
 	addChunk := func(chunk *records.Object) {
 		holder := t.ledger.Records.GetHolder(chunk)
 		index, isListed := indexes[holder]
 		if !isListed {
 			index, indexes[holder] = len(status.Unlisted), len(status.Unlisted)
-			status.Unlisted, exclusions = append(status.Unlisted, protocol.UnlistedChunkLoad{Holder: holder}), append(exclusions, stripes.Exclusion{holder: true})
-			maps.Copy(exclusions[index], excluded)
+			status.Unlisted = append(status.Unlisted, protocol.UnlistedChunkLoad{Holder: holder})
 		}
-		if load := &status.Unlisted[index]; !isDecodable(chunk, exclusions[index]) {
+		isExcludedOrHolder := func(other protocol.PeerID) bool { return other == holder || excluded.HasHolder(other) }
+		if load := &status.Unlisted[index]; !isDecodable(chunk, isExcludedOrHolder) {
 			if load.Count++; chunk.Damage != protocol.CodeOK && !isDecodable(chunk, excluded) {
 				load.DamagedCount++
 			}
