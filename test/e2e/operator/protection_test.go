@@ -77,7 +77,8 @@ func TestStatusAgreesWithTheShardsOnTheDisks(t *testing.T) {
 	lost := listWorstLosses(countShardsOnDisks(t, cluster), cluster.GetHolder("papers/a"))
 	for lostCount, next := range lost {
 		status := harness.RunReportCommand[admin.Status](t, cluster, 0, "status")
-		if status.ObjectCount != 1 || status.HandoffCount != 0 || status.ParityCount != 11 || status.UnprotectedCount+status.StrandedCount+status.LostCount != 0 ||
+		if status.ObjectCount != 1 || status.HandoffCount != 0 || status.ParityCount != 11 || status.StrandedCount+status.LostCount != 0 ||
+			(status.UnprotectedCount == 1) != (lostCount == len(lost)-1) ||
 			status.DecodableCount != int64(min(lostCount, 1)) || status.ToleratedLossCount != len(lost)-1-lostCount {
 			t.Fatalf("after %d of the %d losses that end the document, the status is %+v", lostCount, len(lost), status)
 		}
