@@ -15,11 +15,15 @@ func (l *Ledger) ListUnreadableRecords(query *protocol.ListRecords, getPresence 
 	isPresent := func(shard *records.Object) bool {
 		return shard.Damage == protocol.CodeOK && getPresence(l.records.GetHolder(shard)) == stripes.Available
 	}
-	isReadable := func(shard *records.Object) bool { return isPresent(shard) && !excluded.HasHolder(l.records.GetHolder(shard)) }
+	isReadable := func(shard *records.Object) bool {
+		return isPresent(shard) && !excluded.HasHolder(l.records.GetHolder(shard))
+	}
 	mayReturn := func(shard *records.Object) bool {
 		return shard.Damage == protocol.CodeOK && getPresence(l.records.GetHolder(shard)) != stripes.Lost
 	}
-	wouldRemain := func(shard *records.Object) bool { return mayReturn(shard) && !excluded.HasHolder(l.records.GetHolder(shard)) }
+	wouldRemain := func(shard *records.Object) bool {
+		return mayReturn(shard) && !excluded.HasHolder(l.records.GetHolder(shard))
+	}
 	page, size, scanCount := &protocol.RecordPage{Incomplete: l.recovery.MayLackRecords()}, 0, 0
 	for document := range l.records.IterateDocuments(query.Start) {
 		if !query.Scope.HasObject(document.Label.Object) {
