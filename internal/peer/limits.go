@@ -36,6 +36,8 @@ type limitMonitor struct {
 	hasSaveFailed atomic.Bool
 	isSaving      atomic.Bool
 	pause         allowance.Pause
+	// isPauseDeferred means that the limits were lifted during this run's stop. Its reserve may be used up, so only handOffWork ends it.
+	isPauseDeferred bool
 }
 
 func newLimitMonitor(p *Peer) *limitMonitor {
@@ -104,20 +106,19 @@ func (m *limitMonitor) checkLimits(beginStop context.CancelFunc) {
 	usage := m.countTraffic(now)
 	m.saveUsageAhead(usage)
 	m.loadLimit.Store(m.limits.GetLoadLimit(now, usage, epoch))
-	if areLimitsLifted {
-		return
-	}
 	due := m.limits.FindPause(now, usage, reserve)
 	if !due.IncludesTime(now) && m.isPauseRecorded.Load() {
 		due = allowance.ManualPause
 	}
+	// Lifted limits delay only the end of the stop. The peer therefore accepts nothing when its danger or alert is cleared.
 	if due != (allowance.Pause{}) && due != m.pause && !m.pause.IncludesTime(now) {
 		p.logger.Info("handing off before a pause", "reason", due.Reason)
 		m.pause = due
 		m.isPausing.Store(true)
 		beginStop()
 	}
-	if m.limits.FindPause(now, usage, allowance.Reserve{}).IncludesTime(now) {
+	m.isPauseDeferred = m.isPauseDeferred || areLimitsLifted && m.isPausing.Load()
+	if !m.isPauseDeferred && m.limits.FindPause(now, usage, allowance.Reserve{}).IncludesTime(now) {
 		p.stop(errPaused)
 	}
 }

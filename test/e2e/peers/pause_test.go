@@ -3,10 +3,12 @@ package peers
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/operator/admin"
+	"custody/internal/peer/control"
 	"custody/internal/storage/datadir"
 	"custody/test/e2e/harness"
 	"custody/test/testassert"
@@ -84,4 +86,67 @@ func TestPausedPeerAnnouncesTheEndOfItsDanger(t *testing.T) {
 	cluster.StartPeer(peer)
 	waitForPauseState(cluster, peer, true)
 	harness.WaitForListedPeer(cluster, peer, "it is not in danger", func(listed admin.Peer) bool { return listed.State != admin.StateDanger && !listed.HasReportedDanger })
+}
+
+// startOutsideActiveHours starts a stopped peer whose active hours begin in two hours.
+func startOutsideActiveHours(t *testing.T, cluster *testcluster.Cluster, peer *testcluster.Peer) (killPeer func()) {
+	hours := formatHours(time.Now().Add(2*time.Hour), time.Now().Add(3*time.Hour))
+	command := cluster.NewCommand(slices.Concat([]string{"peer", "--data-dir", peer.DataDirectory, "--active-hours", hours}, peer.Arguments)...)
+	testassert.RequireNoError(t, command.Start())
+	waitForPauseState(cluster, peer, true)
+	return func() {
+		testassert.RequireNoError(t, command.Process.Kill())
+		command.WaitForOutput()
+	}
+}
+
+func TestPeerAcceptsNothingBetweenAClearedDangerAndItsPause(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Epoch: 2 * time.Second})
+	documents := harness.StoreGeneratedDocuments(cluster, 80)
+	peer := cluster.GetPeers()[0]
+	cluster.StopPeer(peer)
+	killPeer := startOutsideActiveHours(t, cluster, peer)
+	defer killPeer()
+	harness.RunOnPeerDirectory(cluster, peer, "danger", "--wait").ExpectExitCode(0)
+	harness.RunOnPeerDirectory(cluster, peer, "danger", "--clear").ExpectExitCode(0)
+
+	cluster.WaitUntil("the peer has paused", func(ctx context.Context) error {
+		report, err := control.GetReport(ctx, peer.DataDirectory, control.Request{})
+		if err != nil || report.Pause != "" {
+			return err
+		}
+		if copyCount, replicaCount := report.Status.Holder.ReceivedCount, report.Status.Witness.ReplicaCount; copyCount > 0 || replicaCount > 0 {
+			t.Fatalf("the peer has accepted %d copies and %d replicas outside its active hours, expected none", copyCount, replicaCount)
+		}
+		return fmt.Errorf("peer %d is running", peer.Index)
+	})
+	cluster.ExpectDocuments(documents)
+}
+
+func TestPeerCompletesItsHandoffsBetweenAClearedDangerAndItsPause(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	documents := harness.StoreGeneratedDocuments(cluster, 40)
+	peer, _ := harness.FindLargestHolder(cluster, documents)
+	peer.Kill()
+	killPeer := startOutsideActiveHours(t, cluster, peer)
+	defer killPeer()
+	receivers := slices.DeleteFunc(slices.Clone(cluster.GetPeers()), func(other *testcluster.Peer) bool { return other == peer })
+	for _, receiver := range receivers {
+		cluster.PausePeer(receiver)
+	}
+	harness.RunOnPeerDirectory(cluster, peer, "danger")
+	waitForPauseState(cluster, peer, false)
+	harness.RunOnPeerDirectory(cluster, peer, "danger", "--clear").ExpectExitCode(0)
+	time.Sleep(12 * time.Second) // The peer announces the end of its danger for 10 s.
+	for _, receiver := range receivers {
+		cluster.ResumePeer(receiver)
+	}
+
+	waitForPauseState(cluster, peer, true)
+	if count := len(harness.ListPeerCopies(t, peer)); count != 0 {
+		t.Fatalf("the peer has paused with %d copies, expected 0", count)
+	}
+	cluster.ExpectDocuments(documents)
 }
