@@ -1,4 +1,4 @@
-# Review of the tests that changed since 71a83a0
+# Review of the tests that changed
 
 A reader who wrote none of them compared each modified or deleted test with its former version. Added tests and cases are not listed.
 "Design" means a rule that was chosen before the fix: refuse rather than guess, the restart rule, the S3 placeholders, and that no pace may defeat a promise.
@@ -595,3 +595,31 @@ These 14 are **not fixed.** They describe S3 tools, and became advice in [s3.md]
 | `TestKnownIssueS3fsStoresAnEditOfAZeroedCacheFile`, `TestKnownIssueS3fsRenamesADirectoryWithoutAFile` | None |
 
 `TestPeerThatLostCopiesAcceptsNothingUntilCleared` now waits until no other peer has saved the first fault, before it causes the second. Its assertions are the same.
+
+## Since `ba9d0474`
+
+A reader who wrote none of the changes compared each with its former version, and injected bugs into five. The changes that are not listed were mechanical, or only stricter.
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestKnownIssueVersionIsLostWithItsHolderBeforeItHasParity` | Inverted. Its body remains as `TestKnownIssueUnconfirmedOverwriteLosesThePreviousVersion`. | Writes wait for parity. |
+| `TestDocumentIsNotCalledProtectedIfOneHolderCanTakeItsStripe` | Now `TestParityStaysOnItsEncoderIfOneHolderWouldGetTooMuch`. | It expected a concentrated stripe and a waived wait. |
+| `TestStatusAgreesWithTheShardsOnTheDisks` | A document with a tolerance of 0 counts as unprotected. This change followed the review. | It expected absent shards to count. |
+| `TestSearchesShareAListingForAMinute`, `TestOnlyAWholeAndCurrentListingIsComplete`, `TestReaderBrowsesSearchesAndViews`, `TestDocumentsAndNamesStayTextAndAnIncompleteListingSaysSo` | Each search lists again, and PDFs, HTML and SVG are downloads. | They expected outdated results, and active documents. |
+| `TestEachProfileReachesOnlyItsCollections`, `TestKeyRotationRunsBesideClientsAndShutsOutAnEarlierKey` | A repeated `create` succeeds, and `renew` of a revoked profile fails. | They expected the bugs. |
+| `TestWaitForProtectionEndsInAnArchiveThatCannotProtect` | It expects a warning with parity off too. | One copy is never silent. |
+| Four tests of splits | The test's administrator disconnects during the split. | It carried orders across. |
+| `TestPlanOfOneStripe` | The fill of a new stripe is outside the budget. | A write awaits it. |
+| The oracle | `checkDelete` and `checkLastingProtection` gave way to [the tolerance oracle](tolerance-oracle.md). `observeRecord` accepts a recovered record whose copy was rightly wiped. | They copied the ledger's exemptions. |
+| `test/promisecheck` | A put may have a second version if its client has announced one. Puts of equal object and size take turns, and setup stores repeat no token. | A client stores a stranded version again. |
+
+The reader found six changes weaker, and each was restored:
+
+| Test | It missed | Now |
+|---|---|---|
+| `TestParityYieldsToALargeDocument` | A refused document that claims no space | The former body, with 8 peers: in a larger archive parity counts against a store. |
+| `TestNewParityStaysWithinTwoThirdsOfTheStorage` | Parity beyond that limit | It loads with parity off, for the same reason. |
+| `TestStripeIsEstablishedOnceItsRowsHaveLeftTheEncoder` | Format 1's count of the rows on an encoder | `TestFormat1CountsTheRowsOnOneEncoderAsOneSpare` |
+| The oracle | A successor with under six spare shards; the target below 12 peers | It checks both. |
+| The mutation of a commit's precondition | That another check caught it | It removes only the precondition. |
+| `TestDashboardLabelsFiguresOfAFrozenArchiveAsOld` | Old figures shown as a failure | A failure must be marked as the last known state. |

@@ -74,4 +74,4 @@ Every useful limit pays with the lateness of documents, and one came within 12 s
 A version is still acknowledged with one copy, as P1 prescribes, and an overwrite erases the key of its predecessor, as E2 prescribes. No shorter wait removes the loss, because a holder can vanish in the instant after the acknowledgement.
 With W writes a second, a wait of T seconds and N peers, each permanent departure loses W × T ÷ N versions: 0.01 at 30 writes a second, 4 s and 12,000 peers.
 Only an acknowledgement after the stripe avoids it, which `put --wait-protected` and `import` give. As the default it would add a derivation and about eight transfers to every write, and refuse writes wherever parity is delayed.
-`TestKnownIssueVersionIsLostWithItsHolderBeforeItHasParity` reproduces the loss.
+[A write now waits for its parity](confirmed-writes.md).

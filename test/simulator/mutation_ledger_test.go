@@ -75,7 +75,7 @@ var ledgerMutations = []mutation{
 	},
 	{
 		name: "precondition not checked at commit", file: "core/ledger/writes.go",
-		original: "(l, pending, item, target); code != protocol.CodeOK {", replacement: "(l, pending, item, target); code == protocol.CodeSuperseded && target.Label.Version > label.Version {",
+		original: "cmp.Or(l.collections.CheckItem(item, target), l.uploads.CheckItem(pending.Sender, item, target))", replacement: "cmp.Or(protocol.CodeOK)",
 	},
 	{
 		name: "recovery treats unknown copies as obsolete", file: "core/ledger/queries.go", tests: "Recovery",

@@ -40,7 +40,7 @@ var stripeMutations = []mutation{
 		original: "s.FilledSlots == s.UsedSlots && s.EncoderRows == 0", replacement: "s.IsEncoded",
 	},
 	{
-		name: "rows on one encoder count as spares in format 1", file: "core/ledger/stripes/format1.go", unitPackage: ledgerPackage, tests: "EndangersOtherMembers",
+		name: "rows on one encoder count as spares in format 1", file: "core/ledger/stripes/format1.go", unitPackage: ledgerPackage, tests: "RowsOnOneEncoderAsOneSpare",
 		original: "!slices.Contains(encoders, encoder)", replacement: "!slices.Contains(encoders, 0)",
 	},
 	{

@@ -14,6 +14,8 @@ const (
 	// A delete or overwrite waits for a fill unless it leaves minWriteSpareCount remaining spare shards, and an available tolerance of minWriteTolerance.
 	minWriteSpareCount = 6
 	minWriteTolerance  = 2
+	// minPromisingHolderCount peers beside the witnesses have a target of at least 1.
+	minPromisingHolderCount = 6
 )
 
 // getTargetTolerance returns the figure of the operator guide for an archive of peerCount enrolled peers.
@@ -32,7 +34,11 @@ func (c *cluster) isRetired(h *host) bool {
 
 // getTarget counts absent peers too. A group learns of a joiner late, so the size never exceeds the initial one.
 func (c *cluster) getTarget() int {
-	return getTargetTolerance(min(c.peerCount, len(c.listHosts(func(h *host) bool { return !c.isRetired(h) }))))
+	peerCount := min(c.peerCount, len(c.listHosts(func(h *host) bool { return !c.isRetired(h) })))
+	if peerCount-c.witnessCount >= minPromisingHolderCount {
+		return max(getTargetTolerance(peerCount), 1)
+	}
+	return getTargetTolerance(peerCount)
 }
 
 // toleranceOracle checks the rules T1 and T2 of docs/parity.md for one state of a group.
@@ -211,6 +217,14 @@ func (t toleranceOracle) checkStayingDocument(before, after *documentFacts, chan
 	if lost, isFound := after.findFatalLoss(t.mayRemain, required); isFound {
 		c.failRun("T2: after %s, the loss of %v destroys document %s, which must tolerate %d; its remaining shards were %s and are %s",
 			change, lost, id, required, before.describeStripes(t.doesRemain), after.describeStripes(t.mayRemain))
+	}
+	if change.isRemoved && len(change.endedMembers) == 0 && t.parity.claimedStripes[change.before.id] {
+		expected := min(change.before.countSpares(func(shard shardFacts) bool {
+			return t.doesRemain(shard) && t.mayBeAvailable(shard) && !shard.label.IsOnEncoder()
+		}), minWriteSpareCount)
+		if actual := after.measureBestStripe(func(stripe *stripeFacts) int { return stripe.countSpares(t.mayBeAvailable) }); expected >= 0 && actual < expected {
+			c.failRun("E5: %s leaves document %s %d spare shards, expected %d: %s", change, id, actual, expected, after.describeStripes(t.mayBeAvailable))
+		}
 	}
 	unfilled := t.listUnfilledMembers(change)
 	if len(unfilled) == 0 || c.mayLackSpace() || !t.parity.claimedStripes[change.before.id] {

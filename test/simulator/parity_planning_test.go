@@ -90,7 +90,7 @@ func TestAwaitedDocumentIsProtectedAtOnce(t *testing.T) {
 }
 
 // Only two of the many eligible holders have space, so the parity cannot leave its encoder without one of them getting too much of it.
-func TestDocumentIsNotCalledProtectedIfOneHolderCanTakeItsStripe(t *testing.T) {
+func TestParityStaysOnItsEncoderIfOneHolderWouldGetTooMuch(t *testing.T) {
 	t.Parallel()
 	runScript(t, repairShape, func(c *cluster) {
 		holders := c.drawHolders(c.peerCount - c.witnessCount)

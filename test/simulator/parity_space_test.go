@@ -107,7 +107,26 @@ func TestParityYieldsToRotationOnFullDisks(t *testing.T) {
 	})
 }
 
+// With so few holders no protection is promised, so parity does not count against a store.
 func TestParityYieldsToALargeDocument(t *testing.T) {
+	t.Parallel()
+	small := spaceShape
+	small.peerCount, small.objectCount = 8, 160
+	runScript(t, small, func(c *cluster) {
+		c.loadPausedArchive()
+		const size, freeSize = 800 << 10, 700 << 10
+		for _, h := range c.hosts {
+			h.disk.quota = h.getUsedBytes() + freeSize
+		}
+		c.waitForCondition(time.Minute, "the store succeeds", func() bool {
+			var operations []*operation
+			c.runOperations(1, func(cl *client, _ int, done func()) { operations = cl.storeObjects(c.objects[:1], size, false, done) })
+			return operations[0].result == resultOK
+		})
+	})
+}
+
+func TestLargeDocumentRotatesAmongPeersThatLackItsSpace(t *testing.T) {
 	t.Parallel()
 	runScript(t, spaceShape, func(c *cluster) {
 		c.loadPausedArchive()
@@ -120,6 +139,33 @@ func TestParityYieldsToALargeDocument(t *testing.T) {
 		holder := c.getHolder(c.objects[0])
 		c.setRotationPaused(false)
 		c.waitForCondition(c.epoch+protocol.GracePeriod, "the large document has moved", func() bool { return c.getHolder(c.objects[0]) != holder })
+	})
+}
+
+func TestNewParityStaysWithinTwoThirdsOfTheStorage(t *testing.T) {
+	t.Parallel()
+	runScript(t, spaceShape, func(c *cluster) {
+		const documentShare = 0.45
+		storage := float64(len(c.objects)) * spaceDocumentSize / documentShare
+		for _, h := range c.hosts {
+			h.disk.quota = int64(storage) / int64(len(c.listHolders()))
+		}
+		c.orderParity(false)
+		c.RunFor(5 * time.Second)
+		for batch := range slices.Chunk(c.objects, protocol.SlotCount) {
+			var operations []*operation
+			c.runOperations(1, func(cl *client, _ int, done func()) {
+				operations = cl.storeObjects(batch, spaceDocumentSize, false, done)
+			})
+			c.assertTrue(!slices.ContainsFunc(operations, func(op *operation) bool { return op.result != resultOK }),
+				"a store has failed, although documents fill below %.2f of the storage", documentShare)
+			c.RunFor(5 * time.Second)
+		}
+		c.orderParity(true)
+		c.RunFor(10 * c.epoch)
+		c.assertTrue(countKind(protocol.KindParity, c.hosts...) > 0, "the archive has no parity")
+		c.assertTrue(c.measureUsedShare(storage) <= 0.85 && c.countProtectedObjects() < len(c.objects),
+			"%.2f of the storage is used and %d documents are protected, expected at most 0.85 and not all", c.measureUsedShare(storage), c.countProtectedObjects())
 	})
 }
 

@@ -336,6 +336,19 @@ func TestWriteThatEndangersOtherMembersWaitsForAFill(t *testing.T) {
 	f.expectCodes(f.deleteObject(slotNames[3]), protocol.CodeOK)
 }
 
+func TestFormat1CountsTheRowsOnOneEncoderAsOneSpare(t *testing.T) {
+	f := newStripedFixture(t)
+	f.establishStripe(2)
+	for slot := protocol.Slot(8); slot < protocol.SlotCount; slot++ {
+		f.moveObject(getRowID(2, slot), getSlotHolder(slot+protocol.SlotCount))
+	}
+	f.markMissing(24, 25, 26, 27)
+	f.runDerivation(protocol.StripePlan{ID: 2, ParitySlots: 0b1111 << 8})
+	expectEqual(t, "IsRemovable beside 5 spares", f.stripes.GetGuard().IsRemovable(f.stripes.FindStripe(1)), false)
+	f.moveObject(getRowID(2, 8), peerA)
+	expectEqual(t, "IsRemovable beside 6 spares", f.stripes.GetGuard().IsRemovable(f.stripes.FindStripe(1)), true)
+}
+
 func TestWriteLeavesTheShardsOfTwoHoldersSpare(t *testing.T) {
 	f := newStripedFixture(t)
 	for slot := protocol.Slot(10); slot < protocol.SlotCount; slot++ { // Two holders then have 7 shards.

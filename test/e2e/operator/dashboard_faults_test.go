@@ -28,7 +28,9 @@ func TestDashboardLabelsFiguresOfAFrozenArchiveAsOld(t *testing.T) {
 
 	cluster.PausePeers(cluster.GetPeers()...)
 	page.WaitForText("#age", "Old figures")
-	page.WaitForText("#verdict:is(.unknown, .critical)", "that the peers are running") // A survey that the pause interrupts can end with a failure.
+	page.WaitForText("#verdict", "that the peers are running")
+	// A survey that the pause interrupts can end with a failure, which stays. Age alone must not be critical.
+	page.WaitForExpression(`!!document.querySelector("#verdict.unknown") || document.querySelector("#verdict.critical")?.textContent.includes("(last known state)") === true`)
 	page.WaitForText("main.stale #peer-count", "12")
 	page.SaveScreenshot("frozen")
 
