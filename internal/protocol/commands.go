@@ -36,7 +36,7 @@ type PrepareHandoff struct {
 	// Labels is empty, or in a rescue has the label of each of Copies. It also admits the copies of a version that is neither recorded nor obsolete.
 	Labels []Label
 	// AbortedIndexes also admits those of Copies that an aborted handoff has created, because the holder of the listed copy does not verify it.
-	// Only the leader sets it, and only from FormatVersioned on. Sorted.
+	// Only the leader sets it, and only from FormatVersioned on. From FormatTolerance on, it admits the copies of a former holder too. Sorted.
 	AbortedIndexes []int
 	// Spread lets the leader reply with a HandoffRefusal. Apply ignores it.
 	Spread SpreadLevel

@@ -46,3 +46,41 @@ func TestFormerHolderWipesADecodableDocumentWhoseHolderIsAway(t *testing.T) {
 		c.waitForCondition(time.Minute, "the group counts no former copy", func() bool { return len(c.getStripeTable().ListFormerHolders()) == 0 })
 	})
 }
+
+// crashShardHolders crashes every running holder of a shard in the stripe of the first object, and returns them.
+func (c *cluster) crashShardHolders() (crashed []*host) {
+	stripe := c.getStripeTable().FindStripe(c.getStripeTable().ListLayouts(c.objects[0])[0].ID)
+	for _, holder := range c.listShardHolders(stripe) {
+		if holder.isRunning() {
+			holder.crashPeer(true)
+			crashed = append(crashed, holder)
+		}
+	}
+	return crashed
+}
+
+func TestFormerHolderInDangerRescuesADocumentWhoseHoldersAreAway(t *testing.T) {
+	t.Parallel()
+	runScript(t, repairShape, func(c *cluster) {
+		former := c.rebuildBesideFormerHolder()
+		c.RunFor(10 * time.Second) // The encoder hands the rebuilt document off.
+		recorded, replaced := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].getCopyKey()
+		absent := c.crashShardHolders()
+		former.startPeer()
+		c.RunFor(time.Minute)
+		c.assertTrue(c.getHolder(c.objects[0]) == recorded, "the document has left peer %s, although no peer evacuates", recorded)
+
+		former.setState(protocol.PeerDanger)
+		c.waitForCondition(time.Minute, "the former holder is empty", former.node.IsEmpty)
+		c.assertTrue(c.getHolder(c.objects[0]).isRunning(), "the holder of the document is away, expected a rescue")
+		c.assertTrue(c.getRebuiltCount(recorded) > 0, "no former copy counts for the absent peer %s", recorded)
+
+		for _, h := range absent {
+			h.startPeer()
+		}
+		c.waitForCondition(2*time.Minute, "the group counts no former copy", func() bool { return len(c.getStripeTable().ListFormerHolders()) == 0 })
+		_, isStored := recorded.disk.copies[replaced]
+		c.assertTrue(!isStored, "peer %s has confirmed the wipe, but has copy %+v", recorded, replaced)
+		c.assertAllDocumentsAreRead()
+	})
+}

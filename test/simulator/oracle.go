@@ -302,7 +302,7 @@ func (o *oracle) checkPendingTransfer(pending *protocol.PendingTransfer) {
 		isCurrent := object != nil && object.exists && object.record.GetHolder() == pending.Sender && object.record.Label.Transfer < pending.ID
 		isKept := index < len(pending.KeptLabels) && pending.KeptLabels[index].Version != 0 &&
 			o.mayBeKept(pending.KeptLabels[index], protocol.Position(pending.ID))
-		if pending.Codes[index] == protocol.CodeOK && !isCurrent && !isKept && !o.observeRescue(pending.ID, object) && !o.hasAbortedCopy(pending, object) {
+		if pending.Codes[index] == protocol.CodeOK && !isCurrent && !isKept && !o.observeRescue(pending, object) && !o.hasAbortedCopy(pending, object) {
 			o.cluster.failRun("P2: handoff %d of object %s is pending, but sender %s has no current copy", pending.ID, id, pending.Sender)
 		}
 	}

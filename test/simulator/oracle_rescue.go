@@ -17,17 +17,27 @@ func (o *oracle) isRescuable(object *objectState) bool {
 	return isAdopted || o.unverifiedAdoptions[object.getCopyKey()] || object.record.Damage != protocol.CodeOK
 }
 
-// observeRescue reports whether the record of object, which may be nil, has been rescuable while transfer was pending, and has the same copy as then.
+// observeRescue reports whether the record of object, which may be nil, has been rescuable while rescue was pending, and has the same copy as then.
 // A holder may withdraw its damage mark beside a pending rescue. That rescue may still commit, because the commit checks the digest and releases the holder's copy.
-func (o *oracle) observeRescue(transfer protocol.TransferID, object *objectState) bool {
+func (o *oracle) observeRescue(rescue *protocol.PendingTransfer, object *objectState) bool {
 	if object == nil || !object.exists {
 		return false
 	}
-	created := copyKey{object: object.record.Label.Object, transfer: transfer}
-	if o.isRescuable(object) {
+	created := copyKey{object: object.record.Label.Object, transfer: rescue.ID}
+	if o.isRescuable(object) || o.hasFormerCopy(rescue.Sender, object) {
 		o.rescuedCopies[created] = object.getCopyKey()
 	}
 	return o.rescuedCopies[created] == object.getCopyKey()
+}
+
+// hasFormerCopy reports whether sender counts as a former holder, and has received the recorded version of object before its holder has.
+func (o *oracle) hasFormerCopy(sender protocol.PeerID, object *objectState) bool {
+	recorded := object.record.Label.GetRef()
+	formerHolders := o.getGroupState(recorded.Object).ledger.GetStripes().ListFormerHolders()
+	return slices.ContainsFunc(formerHolders, func(former protocol.FormerHolder) bool { return former.Holder == sender }) &&
+		slices.ContainsFunc(o.versionCopies[getVersionKey(recorded)], func(key copyKey) bool {
+			return key.transfer < recorded.Transfer && o.durableCopies[key].record.ID == sender
+		})
 }
 
 // hasAbortedCopy reports whether the sender of rescue has received the recorded version of object, which may be nil,

@@ -32,11 +32,11 @@ func (l *Ledger) prepareHandoff(entry *protocol.LogEntry, command *protocol.Prep
 	}
 	opened, cursor := transfers.NewHandoff(l.applied, entry, command), l.records.NewCursor()
 	for index, ref := range command.Copies {
-		held, hasLabel, isAborted := cursor.FindObject(ref.Object), index < len(command.Labels), l.isAbortedCopy(command, index)
+		held, hasLabel, isAdmitted := cursor.FindObject(ref.Object), index < len(command.Labels), l.isAdmittedCopy(sender, command, index)
 		isRecordedVersion := held != nil && held.Label.Version == ref.Version
-		isSource := l.isHeld(held, sender, ref) || command.IsRescue && l.isRescuable(ref, held) || isAborted && isRecordedVersion
+		isSource := l.isHeld(held, sender, ref) || command.IsRescue && l.isRescuable(ref, held) || isAdmitted && isRecordedVersion
 		switch {
-		case hasLabel && l.recovery.HasQuarantine() && (l.recovery.IsQuarantined(ref, held) || isAborted && !isRecordedVersion):
+		case hasLabel && l.recovery.HasQuarantine() && (l.recovery.IsQuarantined(ref, held) || isAdmitted && !isRecordedVersion):
 			opened.AttachQuarantinedCopy(index, command.Labels[index])
 		case !isSource,
 			// Its commit would fail, and leave a further spare copy.
@@ -63,14 +63,16 @@ func (l *Ledger) isRescuable(ref protocol.CopyRef, current *records.Object) bool
 	return current != nil && ref.Version == current.Label.Version && (current.Damage != protocol.CodeOK || l.recovery.IsUnverified(current.Label))
 }
 
-// isAbortedCopy reports whether the leader has admitted the copy at index, and no handoff has since created a successor.
-func (l *Ledger) isAbortedCopy(command *protocol.PrepareHandoff, index int) bool {
+// isAdmittedCopy reports whether the leader has admitted the copy at index, and it is either a former copy of sender,
+// or that of an aborted handoff for which no handoff has since created a successor.
+func (l *Ledger) isAdmittedCopy(sender protocol.PeerID, command *protocol.PrepareHandoff, index int) bool {
 	if _, isAdmitted := slices.BinarySearch(command.AbortedIndexes, index); !isAdmitted {
 		return false
 	}
 	ref := command.Copies[index]
 	listed, holder := l.FindListedCopy(ref.Object, ref.Version)
-	return holder != 0 && listed.Transfer < ref.Transfer
+	isFormerCopy := l.format >= protocol.FormatTolerance && listed.Transfer > ref.Transfer && l.stripes.MayBeFormerCopy(sender, ref)
+	return holder != 0 && (listed.Transfer < ref.Transfer || isFormerCopy)
 }
 
 func (l *Ledger) prepareDerivation(entry *protocol.LogEntry, command *protocol.PrepareDerivation) protocol.Message {
@@ -128,7 +130,7 @@ func (l *Ledger) commitHandoffObject(pending *transfers.Transfer, target *record
 	isRescue := l.records.GetHolder(target) != pending.Sender
 	if isRescue {
 		l.releaseCopy(target) // The holder took no part in this rescue, so the leader must notify it.
-		l.stripes.RecordRescue(target)
+		l.stripes.RecordRescue(target, pending.Sender)
 	}
 	label := target.Label
 	label.Transfer = pending.ID

@@ -143,3 +143,26 @@ func TestAdmittedCopyOfAnAbortedHandoffIsRescuedUntilItHasASuccessor(t *testing.
 		})
 	}
 }
+
+func TestAdmittedFormerCopyIsRescuedOnlyFromFormatTolerance(t *testing.T) {
+	for format, expectedCode := range map[protocol.FormatVersion]protocol.Code{protocol.FormatVersioned: protocol.CodeNotHolder, protocol.FormatTolerance: protocol.CodeOK} {
+		f, id := newStripedFixture(t), getObjectID(slotNames[0])
+		former := f.getRecord(id)
+		f.markLost(0)
+		f.runDerivation(protocol.StripePlan{ID: 1, RebuiltSlots: 1})
+		f.RaiseFormat(format)
+		prepareRescue := func(sender protocol.PeerID, admittedIndexes ...int) *protocol.Prepared {
+			command := &protocol.PrepareHandoff{Receiver: peerC, Copies: []protocol.CopyRef{former.Label.GetRef()}, IsRescue: true, AbortedIndexes: admittedIndexes}
+			return f.applyCommand(sender, command).(*protocol.Prepared)
+		}
+		f.expectCodes(prepareRescue(former.GetHolder()), protocol.CodeNotHolder)
+		f.expectCodes(prepareRescue(peerB, 0), protocol.CodeNotHolder)
+		rescue := prepareRescue(former.GetHolder(), 0)
+		if f.expectCodes(rescue, expectedCode); expectedCode == protocol.CodeOK {
+			f.applyCommand(peerC, &protocol.Commit{Transfer: rescue.Transfer, IsVerified: true})
+			rescued := f.getRecord(id)
+			expectEqual(t, "holder", rescued.GetHolder(), peerC)
+			expectEqual(t, "rebuilt count of the replaced holder", f.getHolderLoad(encoder).RebuiltCount, 1)
+		}
+	}
+}

@@ -86,13 +86,17 @@ type CopyFacts struct {
 	IsListedCopyVerified  bool // That holder has just read the listed copy from its device.
 	IsVerificationOverdue bool // That holder has been asked to do so for too long.
 
+	// Facts that both know.
+
+	// IsEvacuating is set by the leader only for a former copy whose rescue the ledger would admit.
+	IsEvacuating bool
+
 	// Facts that the holder knows.
 
 	IsMarkedDamaged bool // The record says that the copy is missing or corrupt.
 	IsDamaged       bool // The holder has failed to read the copy.
 	IsAbsent        bool // The group has named the copy, but the disk has no label for it.
 	IsInherited     bool // The version precedes a recovery.
-	IsEvacuating    bool
 	IsRevoked       bool
 }
 
@@ -135,8 +139,8 @@ func decideObsoleteCopy(facts CopyFacts) (CopyAction, Reason) {
 		return ActionWipe, ReasonStatus
 	case facts.IsListedCopyVerified:
 		return ActionWipe, ReasonVerified
-	case mayHaveCommitted && facts.IsVerificationOverdue:
-		// The rescue creates a successor, so an absent sender keeps no receiver from becoming empty.
+	case facts.IsVerificationOverdue && (mayHaveCommitted || facts.IsFormerCopy && facts.IsEvacuating):
+		// The rescue creates a successor, so the absent holder of the listed copy keeps no other peer from becoming empty.
 		return ActionRescue, ReasonUnverified
 	default:
 		return ActionWait, ReasonUnverified

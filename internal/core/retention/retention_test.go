@@ -80,6 +80,14 @@ func TestInvariantsHoldForEveryCombinationOfFacts(t *testing.T) {
 			},
 			func(_ CopyFacts, action CopyAction) bool { return action == ActionRescue || action == ActionWipe },
 		},
+		{
+			"an absent holder keeps no former copy on an evacuating peer",
+			func(f CopyFacts, _ CopyAction) bool {
+				return f.Status == protocol.CopyStatusObsolete && f.IsFormerCopy && f.HasSuccessor && f.IsEvacuating && f.IsVerificationOverdue &&
+					!f.IsUnconfirmed && !f.IsInOtherGroup && !f.AwaitsLedger && !f.IsUncompared
+			},
+			func(_ CopyFacts, action CopyAction) bool { return action == ActionRescue || action == ActionWipe },
+		},
 	}
 	premiseCounts := make([]int, len(invariants))
 	for facts := range iterateFacts(t) {
@@ -125,6 +133,9 @@ func TestEachRuleGivesItsActionAndReason(t *testing.T) {
 		{CopyFacts{Status: obsolete, FollowsListedCopy: true, HasFailedWrite: true}, ActionWipe, ReasonStatus},
 		{CopyFacts{Status: obsolete, HasSuccessor: true, IsListedDiskFaulty: true, IsVerificationOverdue: true}, ActionWait, ReasonUnverified},
 		{CopyFacts{Status: obsolete, HasSuccessor: true, IsListedDiskFaulty: true, IsListedCopyVerified: true}, ActionWipe, ReasonVerified},
+		{CopyFacts{Status: obsolete, HasSuccessor: true, IsFormerCopy: true, IsVerificationOverdue: true}, ActionWait, ReasonUnverified},
+		{CopyFacts{Status: obsolete, HasSuccessor: true, IsFormerCopy: true, IsEvacuating: true}, ActionWait, ReasonUnverified},
+		{CopyFacts{Status: obsolete, HasSuccessor: true, IsFormerCopy: true, IsEvacuating: true, IsVerificationOverdue: true}, ActionRescue, ReasonUnverified},
 		{CopyFacts{Status: current, IsUnconfirmed: true}, ActionHold, ReasonStatus},
 		{CopyFacts{Status: current, IsMarkedDamaged: true}, ActionRescue, ReasonDamageMark},
 		{CopyFacts{Status: current, IsMarkedDamaged: true, IsDamaged: true}, ActionHold, ReasonStatus},

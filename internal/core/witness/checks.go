@@ -165,6 +165,7 @@ func (c *copyChecker) decideCheck(check waitingCheck, isConfirmed bool) checkRes
 			// The sender of the listed copy has seen its receiver work.
 			if facts.HasSuccessor && listed.Transfer != check.request.AwaitedTransfer && state.GetStripes().MayBeFormerCopy(check.holder, ref) {
 				facts.IsFormerCopy, facts.IsListedCopyVerified = true, c.isProvenReadable(check.holder, listed, result.unverified)
+				facts.IsEvacuating = state.GetFormat() >= protocol.FormatTolerance && c.table.Peers.IsEvacuating(check.holder)
 				result.hasFormerCopy = true
 			}
 		}

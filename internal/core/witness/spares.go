@@ -11,7 +11,7 @@ import (
 const (
 	// verificationLifetime is how long the result of a request is remembered. The holder of a spare asks several times meanwhile.
 	verificationLifetime = 15 * time.Second
-	// verificationTimeout is how long a copy stays unverified before the copy of its aborted handoff is rescued.
+	// verificationTimeout is how long a copy stays unverified before the copy of its aborted handoff, or an evacuating former holder, is rescued.
 	// It covers the restart of a holder and the read of a batch, and is short beside an evacuation.
 	verificationTimeout = 10 * time.Second
 )

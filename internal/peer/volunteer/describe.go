@@ -51,7 +51,8 @@ func (d Describer) DescribeOutlook(progress Progress) string {
 		return fmt.Sprintf("The archive rebuilds the damaged documents from parity, and then they are erased here. To erase them now, run `%s`.", d.FormatCommand("danger --discard-damaged"))
 	case progress.Obstacle == ObstacleUndecided:
 		return "The witnesses cannot yet tell whether some documents are current or spare. Ask the administrator to finish `custody recover-group` if a recovery is running, " +
-			"and otherwise to bring back or revoke the holders of their other copies, which `custody peers` may list as unreachable."
+			"and otherwise to bring back or revoke the holders of their other copies, which `custody peers` may list as unreachable. " +
+			"Only a holder that is lost for good should be revoked. After an upgrade, `custody upgrade finalize` lets most such documents leave without their holders."
 	case progress.Obstacle == ObstacleStalled && progress.CopyCount == len(progress.Damaged):
 		return "The witness logs are not being taken over: their groups lack a majority or another peer, or this peer cannot reach enough of their witnesses to confirm the takeover. " +
 			"Check the internet connection, and tell the administrator; the peer keeps trying."

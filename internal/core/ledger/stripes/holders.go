@@ -80,8 +80,11 @@ func listByHolder[Value any](byHolder map[protocol.PeerID]Value) (values []Value
 }
 
 // RecordRescue precedes the commit of a handoff in which the holder of target took no part. The source may be the output of an aborted rebuild.
-func (t *Table) RecordRescue(target *records.Object) {
-	if holder := t.records.GetHolder(target); t.missingHolders[holder].IsLost && !target.Label.Object.IsParity() {
+// A sender that is a former holder replaces the intact copy of an absent holder, which then counts as a former copy in turn.
+func (t *Table) RecordRescue(target *records.Object, sender protocol.PeerID) {
+	_, isFormerHolder := t.formerHolders[sender]
+	replacesIntactCopy := isFormerHolder && target.Damage == protocol.CodeOK && t.ledger.GetFormat() >= protocol.FormatTolerance
+	if holder := t.records.GetHolder(target); (t.missingHolders[holder].IsLost || replacesIntactCopy) && !target.Label.Object.IsParity() {
 		t.countFormerCopy(holder)
 	}
 }
