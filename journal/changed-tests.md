@@ -623,3 +623,10 @@ The reader found six changes weaker, and each was restored:
 | The oracle | A successor with under six spare shards; the target below 12 peers | It checks both. |
 | The mutation of a commit's precondition | That another check caught it | It removes only the precondition. |
 | `TestDashboardLabelsFiguresOfAFrozenArchiveAsOld` | Old figures shown as a failure | A failure must be marked as the last known state. |
+
+Two changes followed that review:
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestEveryReadDecodesWhenItsHolderFails` | Every document must be readable at once, and protected again after the repair. | It expected protection without up to four holders, which can use up a stripe's tolerance. |
+| The oracle's P2 | It accepts the rescue of a former copy. | An evacuating former holder hands its copy off. A second reader found the exception as narrow as that. |

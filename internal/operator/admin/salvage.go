@@ -102,6 +102,8 @@ func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayRepl
 	var formerReceivers []protocol.PeerID
 	obstacle, isAdopted := "", map[protocol.CopyRef]bool{}
 	var lastSentCount uint64
+	var undecidedCount int
+	var undecidedSince time.Time
 	// applyNewestOrder also adopts the order of another command.
 	applyNewestOrder := func() error {
 		order := readTable(a, func(table *directory.Table) directory.Salvage { return table.Orders.GetSalvage(result.ID) })
@@ -168,6 +170,13 @@ func (a *Admin) awaitSalvage(ctx context.Context, result *SalvageResult, mayRepl
 			if wasAdopted, wasOffered := isAdopted[label.GetRef()]; wasAdopted || !wasOffered {
 				return false, nil
 			}
+		}
+		if len(report.Unrecorded) != undecidedCount {
+			undecidedCount, undecidedSince = len(report.Unrecorded), time.Now()
+		}
+		if report.PendingCount == 0 && undecidedCount > 0 && time.Since(undecidedSince) < decisionTimeout {
+			progressTime = time.Now()
+			return false, nil
 		}
 		return report.PendingCount == 0, nil
 	})

@@ -18,6 +18,8 @@ const (
 	salvageSampleSize = 64
 	// salvageStallTimeout is the time without a completed handoff after which a salvage checks its receiver.
 	salvageStallTimeout = 10 * time.Second
+	// decisionTimeout covers a group's verification of the recorded copies, during which the revoked peer reports its own as undecided.
+	decisionTimeout = 30 * time.Second
 )
 
 // chooseSalvageReceiver returns the dialable peer of a sample that can store and pass on most of the copies of source.

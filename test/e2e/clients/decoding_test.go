@@ -103,10 +103,13 @@ func expectReadableTree(t *testing.T, cluster *testcluster.Cluster, source strin
 	if !bytes.Equal(testassert.RequireValue(os.ReadFile(copyPath)), files["3"]) {
 		t.Error("get wrote other contents than were stored")
 	}
-	rows := testcluster.ParseJSONLines[protectedRow](run("ls", "scans/"))
-	for _, row := range append(rows, testcluster.ParseJSON[protectedRow](run("stat", "scans/3"))) {
-		if expected := len(files[strings.TrimPrefix(row.Name, "scans/")]); row.Damage != "" || !row.IsProtected || row.Size != expected || len(rows) != len(files) {
-			t.Errorf("one of %d rows is %+v, expected %d protected documents without damage, and size %d", len(rows), row, len(files), expected)
+	listRows := func() []protectedRow {
+		return append(testcluster.ParseJSONLines[protectedRow](run("ls", "scans/")), testcluster.ParseJSON[protectedRow](run("stat", "scans/3")))
+	}
+	rows := listRows()
+	for _, row := range rows {
+		if expected := len(files[strings.TrimPrefix(row.Name, "scans/")]); row.Damage != "" || row.Size != expected || len(rows)-1 != len(files) {
+			t.Errorf("one of %d rows is %+v, expected %d documents without damage, and size %d", len(rows)-1, row, len(files), expected)
 		}
 	}
 	if output := run("ls", "--stranded"); output.Stdout != "" {
@@ -116,6 +119,15 @@ func expectReadableTree(t *testing.T, cluster *testcluster.Cluster, source strin
 	harness.ExpectFileTree(t, exported, files)
 	run("verify", "scans", "--against", source)
 	harness.ExpectTreeSummary(t, run("import", "--repair-only", source, "scans"), 0, harness.TreeSummary{UnchangedCount: len(files)})
+	// The faults can use up the tolerance of a stripe. Its documents are then unprotected until the repair.
+	cluster.WaitUntil("every row is protected", func(context.Context) error {
+		for _, row := range listRows() {
+			if !row.IsProtected {
+				return fmt.Errorf("%+v is unprotected", row)
+			}
+		}
+		return nil
+	})
 }
 
 func TestReadContinuesWhenPeersFailDuringItsBody(t *testing.T) {
