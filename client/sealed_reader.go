@@ -119,7 +119,7 @@ func (r *sealedReader) openBody() (err error) {
 	if step.err != nil {
 		r.closeBody()
 		if IsLoss(GetCode(step.err)) && errors.Is(step.err, operation.ErrUndecodable) && !errors.Is(step.err, operation.ErrWrongParity) && r.client.isAwaitingShards(r.ctx, r.object) {
-			step.err = protocol.NewError(CodeHolderUnreachable, "absent peers have the shards that can supply it: %v", step.err)
+			step.err = protocol.NewError(CodeHolderUnreachable, "absent peers may have its shards or a former copy: %v", step.err)
 		}
 		return addContextError(r.ctx, step.err)
 	}

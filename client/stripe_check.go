@@ -14,7 +14,7 @@ import (
 
 // checkStripes clears the Damage of the records that enough shards can decode. The group's own count would not do: after a raid
 // it includes holders whose loss nobody has noticed, and a caller may destroy its original once a document is called readable.
-// A document whose copy is lost counts as unreachable for as long as absent holders could supply enough shards.
+// A document whose copy is lost counts as unreachable for as long as absent holders could supply enough shards, or a former copy.
 func (k *CopyChecker) checkStripes(checked []*Record) {
 	records, mayAwaitShards := checked, k.client.mayAwaitShards()
 	// The first round asks for no more shards than a decoding needs. The second asks for all, and finds those that have moved.
@@ -45,7 +45,7 @@ func (k *CopyChecker) checkStripes(checked []*Record) {
 
 func (c *Client) mayAwaitShards() bool { return c.UsesParity() && !c.IsWriteOnly() }
 
-// isAwaitingShards reports whether enrolled peers may still have enough shards of an object, whether or not the group knows that they are absent.
+// isAwaitingShards reports whether enrolled peers may still have enough shards or a former copy of an object, whether or not the group knows that they are absent.
 func (c *Client) isAwaitingShards(ctx context.Context, object target) bool {
 	if !c.mayAwaitShards() {
 		return false

@@ -209,7 +209,8 @@ type GetStripes struct {
 type ObjectStripes struct {
 	Record  Record
 	Stripes []StripeLayout
-	// MayBecomeDecodable means that a stripe would have enough other shards if every holder returned that is not retired.
+	// MayBecomeDecodable means that a stripe would have enough other shards if every holder returned that is not retired,
+	// or that such a peer may have a former copy.
 	MayBecomeDecodable bool
 }
 

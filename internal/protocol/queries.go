@@ -415,7 +415,7 @@ type HolderLoad struct {
 	RestingByteCount int64
 	// LastRebuild is that of the FormerHolder of RebuiltCount.
 	LastRebuild Position
-	// AwaitingShardsCount is the number of documents whose copy is damaged or on a retired holder, and that decode only once absent peers return.
+	// AwaitingShardsCount is the number of documents whose copy is damaged or on a retired holder, and that need the shards or former copies of absent peers.
 	AwaitingShardsCount int64
 }
 

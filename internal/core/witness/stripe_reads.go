@@ -22,7 +22,7 @@ func (r *reader) getStripes(id protocol.ObjectID) protocol.Message {
 		return err
 	}
 	reply := &protocol.ObjectStripes{Record: record, Stripes: state.GetStripes().ListLayouts(id)}
-	reply.MayBecomeDecodable = state.GetStripes().IsDecodableFrom(state.GetRecords().FindObject(id), r.mayReturn)
+	reply.MayBecomeDecodable = r.mayBecomeReadable(state.GetRecords().FindObject(id), r.findFormerCopyBound())
 	for index := range reply.Stripes {
 		completeLayout(r.table.Peers, &reply.Stripes[index], func(shard protocol.ObjectID) bool { return shard == id })
 	}
@@ -34,6 +34,15 @@ func (r *reader) mayReturn(shard *records.Object) bool {
 	return shard.Damage == protocol.CodeOK && !r.table.Peers.IsRetired(r.leader.GetLedger().GetRecords().GetHolder(shard))
 }
 
+func (r *reader) findFormerCopyBound() protocol.FormerCopyBound {
+	return protocol.FindFormerCopyBound(r.leader.GetLedger().GetStripes().ListFormerHolders(), r.table.Peers.IsRetired)
+}
+
+// mayBecomeReadable reports whether the peers that are not retired have enough other shards of document, or may have its former copy.
+func (r *reader) mayBecomeReadable(document *records.Object, bound protocol.FormerCopyBound) bool {
+	return bound.MayHaveFormerCopy(document.Label.Version) || r.leader.GetLedger().GetStripes().IsDecodableFrom(document, r.mayReturn)
+}
+
 // countAwaitingDocuments sets AwaitingShardsCount in loads. It reads the records only if some copy is damaged or on a retired holder.
 func (r *reader) countAwaitingDocuments(loads []protocol.HolderLoad, excluded stripes.Exclusion) {
 	table, stored, affected := r.leader.GetLedger().GetStripes(), r.leader.GetLedger().GetRecords(), map[protocol.PeerID]*protocol.HolderLoad{}
@@ -42,7 +51,8 @@ func (r *reader) countAwaitingDocuments(loads []protocol.HolderLoad, excluded st
 			affected[load.Holder] = &loads[index]
 		}
 	}
-	if len(affected) == 0 || table.GetStripeCount() == 0 {
+	bound := r.findFormerCopyBound()
+	if len(affected) == 0 || table.GetStripeCount() == 0 && bound == 0 {
 		return
 	}
 	isAvailable := func(shard *records.Object) bool {
@@ -50,7 +60,7 @@ func (r *reader) countAwaitingDocuments(loads []protocol.HolderLoad, excluded st
 	}
 	for document := range stored.IterateObjectsOf(func(holder protocol.PeerID) bool { return affected[holder] != nil }) {
 		isGone := !document.Label.Object.IsParity() && document.Damage != protocol.CodeUnrecovered && !r.mayReturn(document)
-		if isGone && !table.IsDecodableFrom(document, isAvailable) && table.IsDecodableFrom(document, r.mayReturn) {
+		if isGone && !table.IsDecodableFrom(document, isAvailable) && r.mayBecomeReadable(document, bound) {
 			affected[stored.GetHolder(document)].AwaitingShardsCount++
 		}
 	}

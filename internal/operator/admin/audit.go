@@ -211,7 +211,7 @@ func (r *audit) addUnansweredCopy(ctx context.Context, kind FindingKind, group p
 	}
 }
 
-// isAwaitingShards reports whether absent peers may have the shards of a document. Without an answer it must not count as lost.
+// isAwaitingShards reports whether absent peers may have the shards or a former copy of a document. Without an answer it must not count as lost.
 func (r *audit) isAwaitingShards(ctx context.Context, group protocol.GroupID, id protocol.ObjectID) bool {
 	if _, isAwaiting := r.awaitingGroups.Load(group); !isAwaiting {
 		return false

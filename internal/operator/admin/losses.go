@@ -1,9 +1,7 @@
 package admin
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"custody/internal/access/sealing"
@@ -90,12 +88,12 @@ func (a *Admin) listGroupLosses(
 		}
 	}
 	if len(lost) > 0 {
-		lastRebuild, err := a.findLastUnwipedRebuild(ctx, group)
+		bound, err := a.fetchFormerCopyBound(ctx, group)
 		if err != nil {
 			return losses, err
 		}
 		lost = slices.DeleteFunc(lost, func(record protocol.Record) bool {
-			mayHaveFormerCopy := protocol.Position(record.Label.Version) < lastRebuild
+			mayHaveFormerCopy := bound.MayHaveFormerCopy(record.Label.Version)
 			if mayHaveFormerCopy {
 				waiting = append(waiting, record)
 			}
@@ -108,17 +106,15 @@ func (a *Admin) listGroupLosses(
 	return losses, err
 }
 
-// findLastUnwipedRebuild returns the position of the last rebuild whose former holder may return with its copies, or 0.
-// The ledger only counts those copies, so any earlier version may be among them.
-func (a *Admin) findLastUnwipedRebuild(ctx context.Context, group protocol.GroupID) (lastRebuild protocol.Position, err error) {
+// fetchFormerCopyBound also works with a leader of an earlier release, which applies no such bound itself.
+func (a *Admin) fetchFormerCopyBound(ctx context.Context, group protocol.GroupID) (protocol.FormerCopyBound, error) {
 	_, status, err := a.GetGroupStatus(ctx, group, protocol.GetGroupStatus{IncludeHolders: true})
 	if err != nil {
 		return 0, err
 	}
+	var formerHolders []protocol.FormerHolder
 	for _, load := range status.Holders {
-		if load.RebuiltCount > 0 && !a.isRetiredPeer(load.Holder) {
-			lastRebuild = max(lastRebuild, cmp.Or(load.LastRebuild, math.MaxUint64)) // A leader of an earlier release omits the position.
-		}
+		formerHolders = append(formerHolders, protocol.FormerHolder{Holder: load.Holder, RebuiltCount: load.RebuiltCount, LastRebuild: load.LastRebuild})
 	}
-	return lastRebuild, nil
+	return protocol.FindFormerCopyBound(formerHolders, a.isRetiredPeer), nil
 }

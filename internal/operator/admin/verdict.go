@@ -234,6 +234,9 @@ func findStrandedDocuments(s *Survey) health.Finding {
 	if count := countMatches(s.Peers, func(peer *Peer) bool { return peer.hasExpiredCertificate && peer.StrandedCount > 0 }); count > 0 {
 		nextStep = fmt.Sprintf("run 'custody renew', because the certificate has expired on %d of those holders", count)
 	}
+	if count := countMatches(s.Peers, func(peer *Peer) bool { return peer.RebuiltCopyCount > 0 && peer.State == StateAbsent }); count > 0 {
+		nextStep += fmt.Sprintf(". Former copies are on %d of the absent peers: switch those on too, or revoke those that cannot return", count)
+	}
 	level := health.LevelWarning // Without parity, any holder that sleeps strands its documents.
 	if s.Status.UsesParity() {
 		level = health.LevelFailed

@@ -59,6 +59,15 @@ func TestDocumentWithAFormerCopyWaitsForThatPeer(t *testing.T) {
 	if len(losses.Waiting) != 1 || len(losses.Lost) != 0 {
 		t.Errorf("the losses are %+v, expected only a waiting document", losses)
 	}
+	expectAgreedDamage(t, cluster, 0, 1)
+	cluster.RunCommand("verify", "papers/", "--timeout", "3s").ExpectExitCode(4)
+	harness.ExpectOutputText(t, cluster.RunCommand("stat", "papers/a", "--json").Stdout, "holder_unreachable")
+	harness.ExpectOutputText(t, cluster.RunCommand("status").Stdout, "Former copies are on 1 of the absent peers")
+
+	cluster.RunCommand("revoke", "--force", former.ID.String()).ExpectExitCode(0)
+	cluster.WaitForSurvey("the document is lost", func(survey *admin.Survey) bool { return survey.Status.LostCount == 1 })
+	expectAgreedDamage(t, cluster, 1, 0)
+	cluster.RunCommand("verify", "papers/", "--timeout", "3s").ExpectExitCode(1)
 }
 
 func TestSalvageRefusesAReceiverWithoutSpaceForParity(t *testing.T) {
