@@ -624,9 +624,11 @@ The reader found six changes weaker, and each was restored:
 | The mutation of a commit's precondition | That another check caught it | It removes only the precondition. |
 | `TestDashboardLabelsFiguresOfAFrozenArchiveAsOld` | Old figures shown as a failure | A failure must be marked as the last known state. |
 
-Two changes followed that review:
+These changes followed that review:
 
 | Test | Change | Reason |
 |---|---|---|
 | `TestEveryReadDecodesWhenItsHolderFails` | Every document must be readable at once, and protected again after the repair. | It expected protection without up to four holders, which can use up a stripe's tolerance. |
 | The oracle's P2 | It accepts the rescue of a former copy. | An evacuating former holder hands its copy off. A second reader found the exception as narrow as that. |
+| `TestParityOnWhichADocumentDependsIsNotReleased` | The spare peer has less storage. | An evacuation now retains four rows instead of five, so its mutation survived. |
+| `TestReleasedParityBesideAnUnnoticedLossOfAHolderLosesNoDocument` | Two of 20 peers are lost, and every peer is overfull. | A release now survives one unnoticed loss by itself, so its mutation survived. |

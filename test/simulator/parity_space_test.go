@@ -276,7 +276,7 @@ func TestParityOnWhichADocumentDependsIsNotReleased(t *testing.T) {
 		c.loadPausedArchive()
 		c.limitStorage(0.86)
 		spare := c.joinPeer()
-		spare.disk.quota = 5 * spaceDocumentSize // Above placement.MaxParityShare of it, only documents enter.
+		spare.disk.quota = 9 * spaceDocumentSize / 2 // The four rows that must stay exceed placement.MaxParityShare of it, above which only documents enter.
 		c.getHolder(c.objects[0]).destroyHost()
 		c.waitForCondition(5*c.epoch, "the holder is marked", func() bool { return len(c.oracle.groups[0].ledger.GetStripes().ListMissingHolders()) > 0 })
 		evacuating := slices.DeleteFunc(c.listHolders(), func(h *host) bool { return h == spare || !h.isRunning() })

@@ -115,11 +115,14 @@ func TestDeletesBesideUnnoticedLossesOfHoldersLoseNoOtherDocument(t *testing.T) 
 
 func TestReleasedParityBesideAnUnnoticedLossOfAHolderLosesNoDocument(t *testing.T) {
 	t.Parallel()
-	runScript(t, spaceShape, func(c *cluster) {
+	size := spaceShape
+	size.peerCount = 20
+	runScript(t, size, func(c *cluster) {
 		c.loadPausedArchive()
-		c.assertTrue(c.getCommittedParityStatus().ToleratedLossCount > 0, "the archive tolerates no loss, so the test shows nothing")
+		c.assertTrue(c.getCommittedParityStatus().ToleratedLossCount > 1, "the archive does not tolerate two losses, so the test shows nothing")
 		c.getHolder(c.objects[0]).destroyHost()
-		c.limitStorage(1)
+		c.drawHolders(1)[0].destroyHost() // A release leaves a tolerance of 1 by itself.
+		c.limitStorage(2)                 // Every peer releases all that it may.
 		c.setRotationPaused(false)
 		c.RunFor(2 * c.epoch)
 		c.assertTrue(c.countLostDocuments() == 0, "%d documents are lost", c.countLostDocuments())
