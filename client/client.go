@@ -28,6 +28,7 @@ const holderCacheSize = 1 << 18
 // Options are the optional parameters of a Client.
 type Options struct {
 	// Timeout limits the time for which an operation retries without progress. The default is DefaultTimeout.
+	// A store that busy receivers refuse retries for up to five times as long.
 	// A transfer may take longer while its bytes are moving; use a context to limit the total time.
 	Timeout time.Duration
 	// SpoolDirectory holds the encrypted temporary files of large stores. The default is os.TempDir().

@@ -6,11 +6,12 @@ Nothing bounded rotation by the disk: [the bug](bugs/rotation-saturates-slow-dis
 
 The store times each sync of bytes, keys and wipes. That gives a rate, and a delay for the running syncs.
 A receiver adds its reservations, and refuses an offer while the sum exceeds 0.5 s for the rotation of parity, 1 s for that of documents,
-and 3 s for evacuations, the first dispersal of parity, and derivations that can wait. It refuses no store, salvage or urgent derivation.
+and 3 s for evacuations, the first dispersal of parity, and derivations that can wait. From 256 KiB, the limit is 1 s for a store and 2 s for its first parity. It refuses no smaller one, no salvage and no urgent repair.
 
 - **Streams count by their rate, not their number.** A paced stream reaches the disk 4 s after its start. Counting it for that long would leave a disk of 1.5 MB/s idle for three quarters of the time. Not counting it would admit 13 streams at once. Each start therefore adds to a backlog, which drains at 1.25 times the measured rate.
-- **A higher limit alone does not give an evacuation priority,** because each of its handoffs waits for four fsyncs in turn. Each one that arrives keeps rotation away for 8 times its own time on the disk.
+- **A higher limit alone does not give an evacuation priority,** because each of its handoffs waits for four fsyncs in turn. Each one that arrives keeps rotation, large stores and their first parity away for 8 times its own time on the disk.
 - **Writes need more than a bounded queue.** A confirmed write waits for about 15 fsyncs in turn. With a queue of 1 s, 1% of the writes were confirmed within the benchmark's timeout of 6 s, and new parity waited for slots that rotation took. It now starts first while receivers are busy. After a store or derivation whose keys took over 250 ms, the disk also refuses rotation for 5 s, and then accepts it for at least 1 s. Together these confirmed 95%; they were not measured apart on real processes.
+- **A client waits for busy disks.** Each refusal restarts the timeout of its store, during the first four timeouts. [Without back pressure](bugs/import-saturates-slow-disks.md) an import outranked an evacuation.
 - **A busy receiver is not replaced.** The sender waits for its placement class, for 30 s with documents, and without a limit with parity. A stream that stalls after its last byte only orders its receiver within the class. A second one demotes it.
 
 ## What failed
@@ -19,6 +20,7 @@ and 3 s for evacuations, the first dispersal of parity, and derivations that can
 |---|---|
 | A fixed limit of two handoffs | It ends the collapse, but cannot fill a long link. |
 | A rate whose busy time decays continuously, and reservations that drain like streams | The evacuation still took over 90 s. Syncs end in groups, and their bytes then had full weight, so a disk of 1 MB/s measured 2.2. Prepares took 5 s, and eight reserved streams then began at once. |
+| Refusing stores at 2 s, but no urgent derivation | It sufficed in the simulator, where no client waited for parity. On real processes 229 derivations were aborted for their disks, 31 stores failed, and the evacuation took over 150 s. |
 | Timing only the bytes | 2,736 handoffs a second on a shared disk, but only 35% of the writes were answered: the keys took 5 s behind syncs of 1.3 s. |
 
 A window at the sender was not needed.
@@ -44,3 +46,4 @@ In the simulator, whose disk now has a rate and one queue, with 12 peers and one
 | | 0.5 | 0.36 → 0.40 | 2.0 → 1.2 |
 
 A batch has up to 2 MB whatever the disk, so one batch alone stalls a disk below 250 KB/s.
+The rate of a disk that has just become slow is outdated until a sync ends. In the simulator, 16 concurrent batches of one group at that moment still made 67 stores fail.

@@ -1,13 +1,11 @@
 package simulator
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/protocol"
-	"custody/test/testassert"
 )
 
 const (
@@ -54,8 +52,8 @@ func (c *cluster) startImport(objects []protocol.ObjectID) *importFigures {
 	return figures
 }
 
-// findCollapseUnderImport has a peer report danger one minute into an import to slow disks.
-func findCollapseUnderImport(t *testing.T) (violation error) {
+func TestImportToSlowDisksSucceedsAndYieldsToAnEvacuation(t *testing.T) {
+	t.Parallel()
 	runOneSeed(t, slowImportShape, func(c *cluster) {
 		c.links.isUnlimited = true
 		c.storeLargeDocuments(c.objects[:residentObjectCount], slowDiskDocumentSize)
@@ -68,14 +66,7 @@ func findCollapseUnderImport(t *testing.T) (violation error) {
 		holder.setState(protocol.PeerDanger)
 		isEmpty := c.RunUntil(time.Minute, holder.node.IsEmpty)
 		t.Logf("evacuation of %d bytes: empty %t after %s; import: %+v", byteCount, isEmpty, c.GetNow()-startedAt, *figures)
-		if !isEmpty || figures.failedCount > 0 {
-			violation = fmt.Errorf("the peer in danger is empty within a minute: %t, and %d stores have failed, expected true and 0", isEmpty, figures.failedCount)
-		}
+		c.assertTrue(isEmpty, "the peer in danger is not empty after a minute")
+		c.assertTrue(figures.failedCount == 0 && figures.storedCount >= 200, "the import has %+v, expected at least 200 stored and 0 failed", *figures)
 	})
-	return violation
-}
-
-func TestKnownIssueImportSaturatesSlowDisks(t *testing.T) {
-	t.Parallel()
-	testassert.ExpectKnownIssue(t, findCollapseUnderImport(t))
 }

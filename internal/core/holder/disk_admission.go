@@ -14,7 +14,11 @@ const (
 	// A transfer is refused while the disk needs longer than its limit for the earlier ones, so the least urgent is refused first.
 	maxParityDiskDelay   = 500 * time.Millisecond
 	maxRotationDiskDelay = time.Second
+	maxStoreDiskDelay    = time.Second
+	maxEncodingDiskDelay = 2 * time.Second // Of the first parity of stores, which precedes further stores.
 	maxUrgentDiskDelay   = 3 * time.Second
+	// A store or its first parity is never refused below minThrottledStoreSize bytes: it adds little to the queue, and a client waits for it.
+	minThrottledStoreSize = 256 << 10
 	// Admitted transfers count as written at admissionGain times the measured rate, because that rate is a lower bound.
 	admissionGain = 1.25
 	// Each transfer of an evacuation keeps rotation from the disk for evacuationYieldFactor times its own duration. Its sender
@@ -38,9 +42,17 @@ type diskAdmission struct {
 	storeYieldEndsAt  reactor.Instant
 }
 
-// getMaxDiskDelay returns 0 for a transfer that no queue delays, because a client waits for it, or it has no other receiver.
+func isThrottledStore(purpose protocol.Purpose, byteCount int64) bool {
+	return purpose == protocol.PurposeStore && byteCount >= minThrottledStoreSize
+}
+
+// getMaxDiskDelay returns 0 for a transfer that no queue delays, because it is small and a client waits for it, it is an urgent repair, or it has no other receiver.
 func getMaxDiskDelay(offer *protocol.Offer) time.Duration {
 	switch isDerivation := offer.Purpose == protocol.PurposeDerivation; {
+	case isThrottledStore(offer.Purpose, offer.ByteCount):
+		return maxStoreDiskDelay
+	case isDerivation && offer.IsUrgent && !offer.IsRepair && offer.ByteCount >= minThrottledStoreSize:
+		return maxEncodingDiskDelay
 	case offer.Purpose == protocol.PurposeStore, offer.Purpose == protocol.PurposeSalvage, isDerivation && offer.IsUrgent:
 		return 0
 	case offer.Purpose == protocol.PurposeEvacuation, isDerivation, offer.IsUrgent:
@@ -77,7 +89,7 @@ func (a *diskAdmission) getDelay(now reactor.Instant, disk writemeter.Load, rese
 func (a *diskAdmission) isBusy(now reactor.Instant, disk writemeter.Load, reserved reservations, offer *protocol.Offer) bool {
 	maxDelay, delay := getMaxDiskDelay(offer), a.getDelay(now, disk, reserved)
 	if maxDelay < maxUrgentDiskDelay {
-		if maxDelay > 0 && now < a.storeYieldEndsAt {
+		if maxDelay > 0 && !growsArchive(offer) && now < a.storeYieldEndsAt {
 			return true
 		}
 		delay = max(delay, a.rotationResumesAt-now)
@@ -92,8 +104,11 @@ func (a *diskAdmission) recordAwaitedSync(now reactor.Instant, duration time.Dur
 	}
 }
 
-// recordStream takes the start of a handoff or derivation. A store counts only once it reaches the disk.
+// recordStream takes the start of a transfer. A store below minThrottledStoreSize counts only once it reaches the disk.
 func (a *diskAdmission) recordStream(now reactor.Instant, disk writemeter.Load, purpose protocol.Purpose, byteCount int64) {
+	if purpose == protocol.PurposeStore && !isThrottledStore(purpose, byteCount) {
+		return
+	}
 	a.advanceClock(now, disk)
 	cost := getTransferCost(byteCount)
 	a.backlogCost += cost

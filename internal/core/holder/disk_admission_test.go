@@ -30,3 +30,21 @@ func TestSlowSyncsOfWritesPauseRotationButLeaveItTurns(t *testing.T) {
 		expectEqual(t, name+" beside slow syncs", countAdmissions(time.Second, offer), stepCount)
 	}
 }
+
+func TestLargeStoresYieldToEvacuationsButNotToEachOtherOnAFastDisk(t *testing.T) {
+	const now = time.Minute
+	large := protocol.Offer{Purpose: protocol.PurposeStore, ByteCount: 3_000_000}
+	small := protocol.Offer{Purpose: protocol.PurposeStore, ByteCount: minThrottledStoreSize - 1}
+	isBusyAfter := func(rate float64, earlier, offer protocol.Offer) bool {
+		var admission diskAdmission
+		admission.recordStream(now, writemeter.Load{Rate: rate}, earlier.Purpose, earlier.ByteCount)
+		admission.recordAwaitedSync(now, time.Second)
+		return admission.isBusy(now, writemeter.Load{Rate: rate}, nil, &offer)
+	}
+	evacuation := protocol.Offer{Purpose: protocol.PurposeEvacuation, ByteCount: 500_000}
+	expectEqual(t, "a large store after another on a slow disk", isBusyAfter(1e6, large, large), true)
+	expectEqual(t, "a small store after a large one on a slow disk", isBusyAfter(1e6, large, small), false)
+	expectEqual(t, "a large store after an evacuation on a slow disk", isBusyAfter(1e6, evacuation, large), true)
+	expectEqual(t, "an evacuation after another on a slow disk", isBusyAfter(1e6, evacuation, evacuation), false)
+	expectEqual(t, "a large store after another and a slow sync on a fast disk", isBusyAfter(1e8, large, large), false)
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/core/reactor"
 	"custody/internal/core/routing"
 	"custody/internal/core/timing"
 	"custody/internal/protocol"
@@ -22,6 +23,8 @@ const (
 	hungReceiverTimeout = 2*timing.ElectionTimeout + time.Second
 	// minDeclineTime covers a receiver that declines after measuring its uplink for 4 s, and the search for the next.
 	minDeclineTime = 9 * time.Second
+	// A refusal by a busy receiver restarts the timeout during the first maxBusyTimeoutCount timeouts of a run.
+	maxBusyTimeoutCount = 4
 )
 
 // Uploader opens the data connections of stores.
@@ -53,8 +56,9 @@ type store struct {
 	endHandlers        []func()
 	isRunning          bool
 	hasMetHungReceiver bool
-	hasCompletedStream bool          // The first one extends the deadline, so that a superseded write of any size is repeated once.
-	declinedDuration   time.Duration // Of the run's declined streams. It extends the deadline, but permits no further decline.
+	hasCompletedStream bool            // The first one extends the deadline, so that a superseded write of any size is repeated once.
+	declinedDuration   time.Duration   // Of the run's declined streams. It extends the deadline, but permits no further decline.
+	startedAt          reactor.Instant // Of the run.
 	// laterWrites wait for further requests, because a receiver had no space for them together with the current one.
 	laterWrites   []*Write
 	maxWriteCount int                // Of one request.
@@ -90,11 +94,16 @@ func (s *store) resumeStore(onEnd func()) {
 
 func (s *store) beginRun(onEnd func()) {
 	s.isRunning, s.endHandlers, s.declinedDuration = true, []func(){onEnd}, 0
+	s.startedAt = s.client.reactor.GetNow()
 	s.retrier = newRetrier(s.client.reactor, s.client.writeTimeout-s.getResolutionTimeout())
 }
 
 func (s *store) getResolutionTimeout() time.Duration {
 	return min(s.client.writeTimeout/resolutionRatio, maxResolutionTimeout)
+}
+
+func (s *store) restartTimeout() {
+	s.retrier.deadline = max(s.retrier.deadline, s.client.writeTimeout-s.getResolutionTimeout()+s.client.reactor.GetNow())
 }
 
 // beginRequest requires that no write is in doubt.
@@ -263,7 +272,7 @@ func (s *store) handleOutcome(receiver protocol.PeerID, outcome *protocol.Outcom
 	if slices.Contains(outcome.Codes, protocol.CodeOK) {
 		s.retrier.retryCount = 0
 		if len(s.laterWrites) > 0 {
-			s.retrier.deadline = max(s.retrier.deadline, s.client.writeTimeout-s.getResolutionTimeout()+s.client.reactor.GetNow())
+			s.restartTimeout()
 		}
 	}
 	for index, w := range s.writes {
@@ -288,7 +297,9 @@ func (s *store) handleStreamFailure(receiver protocol.PeerID, cause error, progr
 	for _, w := range s.writes {
 		w.withholdObject()
 	}
-	if s.failureCount++; s.failureCount <= maxExtensionCount {
+	if protocol.GetCode(cause) == protocol.CodeOverloaded && s.client.reactor.GetNow()-s.startedAt < maxBusyTimeoutCount*s.client.writeTimeout {
+		s.restartTimeout()
+	} else if s.failureCount++; s.failureCount <= maxExtensionCount {
 		s.retrier.deadline += progressDuration
 	}
 	s.upload, s.command.Avoid = nil, limitAvoidedPeers(append(s.command.Avoid, receiver))
