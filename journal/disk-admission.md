@@ -32,6 +32,9 @@ On real processes and a loaded machine, with a throttled block device:
 | Case | Before | After |
 |---|---|---|
 | Danger on 12 disks of 1 MB/s, beside rotation (27 s with rotation paused) | over 90 s | 20 s |
+| Danger on those disks, beside an import of 1 MB files | 137 s or more | 31 and 35 s |
+| That import alone, for about 150 s | dozens of failed stores | 296 files stored, none failed, 249 of them still without parity |
+| Six concurrent puts of 1 MB to those disks, for 150 s. This stays open: each writes 11 rows of parity twice. | 25 stored, 9 or 10 unconfirmed | 30 stored, 4 unconfirmed |
 | 30 peers on one disk, with 10,000 handoffs a second due | 20 to 100 a second, no write answered | 2,912 a second, 95% of the writes confirmed, no duplicate |
 
 In the simulator, whose disk now has a rate and one queue, with 12 peers and one seed. The load is the due bytes, with parity, as a share of the disks' rate:

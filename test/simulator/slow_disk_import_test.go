@@ -1,11 +1,13 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 const (
@@ -69,4 +71,47 @@ func TestImportToSlowDisksSucceedsAndYieldsToAnEvacuation(t *testing.T) {
 		c.assertTrue(isEmpty, "the peer in danger is not empty after a minute")
 		c.assertTrue(figures.failedCount == 0 && figures.storedCount >= 200, "the import has %+v, expected at least 200 stored and 0 failed", *figures)
 	})
+}
+
+// A single write gets its own stripe, so one encoder writes 11 times its size, and every row is then written again elsewhere.
+func TestKnownIssueSingleWritesToSlowDisksWaitTooLongForParity(t *testing.T) {
+	t.Parallel()
+	// A client with the default timeout reports a write as unconfirmed after confirmationTimeout.
+	const writerCount, documentSize, confirmationTimeout = 6, 8_000_000, 41 * time.Second
+	var violation error
+	runOneSeed(t, slowImportShape, func(c *cluster) {
+		c.links.isUnlimited = true
+		c.storeLargeDocuments(c.objects[:residentObjectCount], slowDiskDocumentSize)
+		c.RunFor(time.Minute)
+		c.setDiskRates(slowDiskRate)
+		cl, objects := c.clients[0], c.objects[residentObjectCount:]
+		var longestWait time.Duration
+		var writeNextObject func()
+		var awaitParity func(id protocol.ObjectID, storedAt time.Duration)
+		awaitParity = func(id protocol.ObjectID, storedAt time.Duration) {
+			query := &protocol.AwaitProtection{Versions: []protocol.CopyRef{{Object: id, Version: cl.lastSeen[id].version}}}
+			callGroup(cl, id, query, c.GetNow()+operationTimeout, func(reply *protocol.Protection, err error) {
+				if err == nil && reply.States[0] != protocol.ProtectionPending {
+					writeNextObject()
+					return
+				}
+				longestWait = max(longestWait, c.GetNow()-storedAt)
+				cl.process.Reactor.RunAfter(time.Second, func() { awaitParity(id, storedAt) })
+			})
+		}
+		writeNextObject = func() {
+			next := objects[:1]
+			objects = objects[1:]
+			cl.storeObjects(next, documentSize, false, func() { awaitParity(next[0], c.GetNow()) })
+		}
+		for range writerCount {
+			cl.process.Run(writeNextObject)
+		}
+		c.RunFor(150 * time.Second)
+		t.Logf("%d writes have started, and the longest wait for parity is %s", len(c.objects)-residentObjectCount-len(objects), longestWait)
+		if longestWait > confirmationTimeout {
+			violation = fmt.Errorf("a write has waited %s for its parity, expected at most %s", longestWait, confirmationTimeout)
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
 }
