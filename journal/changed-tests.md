@@ -632,3 +632,5 @@ These changes followed that review:
 | The oracle's P2 | It accepts the rescue of a former copy. | An evacuating former holder hands its copy off. A second reader found the exception as narrow as that. |
 | `TestParityOnWhichADocumentDependsIsNotReleased` | The spare peer has less storage. | An evacuation now retains four rows instead of five, so its mutation survived. |
 | `TestReleasedParityBesideAnUnnoticedLossOfAHolderLosesNoDocument` | Two of 20 peers are lost, and every peer is overfull. | A release now survives one unnoticed loss by itself, so its mutation survived. |
+| `TestDocumentsOfEverySizeSurviveRepeatedRebuilds` | It counts the holder's documents after the kill, and still expects exactly that many rebuilds. | It once counted 7 and saw 6. The spread of a stripe can move a document while rotation is paused. |
+| `browser.OpenPage` | Temporary directories are removed after the browser has ended. | A refused download once raced with that removal. |

@@ -33,6 +33,16 @@ A depositor, and anyone under a hold, cannot store again. Their write waits for 
 
 No write failed. Home links were not measured.
 
+`custody bench --objects 5000 --groups 16 --reads 300 --writes 5 --duration 60s`, one run each on a loaded machine, with no violation. A write has 6 s.
+
+| Scenario | Writes answered before | After |
+|---|---|---|
+| `night` | 92% | 89% |
+| `split`, the whole run | 96% | 65% |
+| `split`, the 10 s after the heal | 96% | 25% |
+
+The cause of the drop after the heal is not known yet.
+
 The client asks again after a tenth of the wait so far, and at least 10 ms. The waits of one group share a request every 5 ms.
 Polling is not the cost: with a floor of 150 ms, the peers spent 72 to 77 ms of processor time on each of 64 concurrent writes, against 69 to 94 ms, in four alternating runs.
 With so few writers for each group, a stripe has about one member, and each of its 11 rows has its own transfer.

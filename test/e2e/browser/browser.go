@@ -33,6 +33,7 @@ type Page struct {
 // OpenPage starts Chromium, which can reach only 127.0.0.1 and OtherSite.
 func OpenPage(t *testing.T, chromiumPath, url string) *Page {
 	t.Helper()
+	t.TempDir() // The first call registers the removal of all, which must follow the end of the browser: it writes into those of downloads.
 	options := []chromedp.ExecAllocatorOption{chromedp.ExecPath(chromiumPath), chromedp.Flag("no-sandbox", os.Geteuid() == 0)}
 	for _, name := range []string{
 		"headless", "hide-scrollbars", "disable-gpu", "disable-quic", "no-first-run", "disable-background-networking", "disable-component-update", "disable-sync",

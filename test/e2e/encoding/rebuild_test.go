@@ -24,8 +24,18 @@ func (a archive) getRebuiltCount() uint64 {
 // destroyLargestHolder returns once the holder's documents are rebuilt on other peers.
 func (a archive) destroyLargestHolder(documents testcluster.Documents) {
 	a.t.Helper()
-	holder, names := harness.FindLargestHolder(a.Cluster, documents)
+	holder, _ := harness.FindLargestHolder(a.Cluster, documents)
 	previousCount := a.getRebuiltCount()
+	// The spread of a stripe moves documents also while rotation is paused, so they are counted once the holder can send none.
+	holder.Kill()
+	a.WaitUntil("the holder has no pending handoff", func(ctx context.Context) error {
+		status, err := a.getStatus(ctx)
+		if err == nil && slices.ContainsFunc(status.Transfers, func(pending protocol.TransferStatus) bool { return pending.Sender == holder.ID }) {
+			return fmt.Errorf("the transfers are %+v", status.Transfers)
+		}
+		return err
+	})
+	names := slices.DeleteFunc(documents.ListNames(), func(name string) bool { return a.GetHolder(name) != holder })
 	harness.DestroyPeers(a.Cluster, holder)
 	a.waitForProtection()
 	if actual := a.getRebuiltCount() - previousCount; actual != uint64(len(names)) {
