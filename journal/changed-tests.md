@@ -634,3 +634,4 @@ These changes followed that review:
 | `TestReleasedParityBesideAnUnnoticedLossOfAHolderLosesNoDocument` | Two of 20 peers are lost, and every peer is overfull. | A release now survives one unnoticed loss by itself, so its mutation survived. |
 | `TestDocumentsOfEverySizeSurviveRepeatedRebuilds` | It counts the holder's documents after the kill, and still expects exactly that many rebuilds. | It once counted 7 and saw 6. The spread of a stripe can move a document while rotation is paused. |
 | `browser.OpenPage` | Temporary directories are removed after the browser has ended. | A refused download once raced with that removal. |
+| `TestSalvageRefusesAReceiverWithoutSpaceForParity` | It repeats the command while that does not know the new receiver. | It once failed so, probably because gossip beside six dead peers had not reached the command's contact. |

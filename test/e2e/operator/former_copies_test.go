@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -79,7 +81,14 @@ func TestSalvageRefusesAReceiverWithoutSpaceForParity(t *testing.T) {
 	cluster.RunCommand("revoke", "--force", source.ID.String()).ExpectExitCode(0)
 	small := cluster.JoinPeer("--max-storage=1MB")
 	harness.WaitForListedPeer(cluster, small, "the new peer accepts", func(row admin.Peer) bool { return row.IsAccepting })
-	output := cluster.RunCommand("salvage", source.ID.String(), "--receiver", small.ID.String(), "--timeout", "30s")
+	var output testcluster.Output
+	cluster.WaitUntil("the command's contact has heard of the new peer", func(context.Context) error {
+		output = cluster.RunCommand("salvage", source.ID.String(), "--receiver", small.ID.String(), "--timeout", "30s")
+		if strings.Contains(output.Stderr, "is not a dialable peer") {
+			return errors.New(output.Stderr)
+		}
+		return nil
+	})
 	harness.ExpectOutputText(t, output.ExpectExitCode(4).Stderr, "omit --receiver")
 }
 
