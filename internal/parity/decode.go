@@ -10,7 +10,7 @@ import (
 )
 
 // NewMemberReader returns length sealed bytes of the member in slot, from offset on. It needs no other member's key.
-// sources supply that range of as many distinct shards as the stripe has columns.
+// sources supply the protocol.GetRowRange of that range, of as many distinct shards as the stripe has columns.
 //
 // If the range is the whole member, its last block is returned only if the digest matches; otherwise the error has CodeCorrupt.
 // Earlier blocks and partial ranges are unverified, so the caller must authenticate them, as opening a sealed object does.
@@ -25,8 +25,10 @@ func NewMemberReader(stripe *Stripe, slot protocol.Slot, sources []Source, offse
 	if offset < 0 || length < 0 || length > column.Size-offset {
 		return nil, newInvalidError("offset %d and length %d are outside the %d bytes of the member in slot %d", offset, length, column.Size, slot)
 	}
-	reader := &memberReader{column: column, keystream: newKeystream(column.Key, offset), remainingCount: length}
-	if err := reader.transform.beginStripe(stripe, sources, []Shard{{Slot: slot}}, length); err != nil {
+	pieceCount := stripe.getPieceCount()
+	_, rowLength := protocol.GetRowRange(offset, length, pieceCount)
+	reader := &memberReader{column: column, keystream: newKeystream(column.Key, offset), pieceCount: pieceCount, skippedCount: offset % int64(pieceCount), remainingCount: length}
+	if err := reader.transform.beginStripe(stripe, sources, []Shard{{Slot: slot}}, rowLength); err != nil {
 		return nil, err
 	}
 	if length == column.Size {
@@ -40,8 +42,10 @@ type memberReader struct {
 	column         Column
 	keystream      cipher.Stream
 	hash           hash.Hash // nil for a partial range.
-	remainingCount int64     // The bytes that have not been decoded.
-	decoded        []byte    // The bytes that have been decoded, but not returned.
+	pieceCount     int
+	skippedCount   int64  // The bytes of the next block that precede the range.
+	remainingCount int64  // The bytes that have not been decoded.
+	decoded        []byte // The bytes that have been decoded, but not returned.
 	// err is permanent, because the sources are at different offsets after a failed block.
 	err error
 }
@@ -59,10 +63,12 @@ func (r *memberReader) decodeBlock() ([]byte, error) {
 	if r.remainingCount == 0 {
 		return nil, io.EOF
 	}
-	if err := r.transform.computeBlock(r.remainingCount); err != nil {
+	_, rowLength := protocol.GetRowRange(r.skippedCount, r.remainingCount, r.pieceCount)
+	if err := r.transform.computeBlock(rowLength); err != nil {
 		return nil, err
 	}
-	block := r.transform.blocks[len(r.transform.sources)]
+	block := r.transform.blocks[len(r.transform.sources)][r.skippedCount:]
+	block, r.skippedCount = block[:min(int64(len(block)), r.remainingCount)], 0
 	r.keystream.XORKeyStream(block, block)
 	r.remainingCount -= int64(len(block))
 	if r.hash == nil {

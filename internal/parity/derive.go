@@ -39,6 +39,7 @@ type Deriver struct {
 }
 
 // BeginStripe abandons any previous stripe. It needs as many sources, together with the fillers that still have their keys, as the stripe has columns.
+// Cut members make up for fewer sources with their further pieces.
 func (d *Deriver) BeginStripe(stripe *Stripe, sources []Source, outputs []Output) error {
 	if err := stripe.validateLayout(); err != nil {
 		return err
@@ -55,13 +56,13 @@ func (d *Deriver) BeginStripe(stripe *Stripe, sources []Source, outputs []Output
 	return d.transform.beginStripe(stripe, sources, targets, stripe.Length)
 }
 
-// Advance reads the next byteCount bytes of each source, and writes that range of each output.
+// Advance reads the next byteCount bytes of each source, or of each of its pieces, and writes that range of each output.
 func (d *Deriver) Advance(byteCount int64) error {
 	if byteCount > d.remainingCount {
 		return newInvalidError("byteCount is %d, expected at most the remaining %d", byteCount, d.remainingCount)
 	}
 	d.remainingCount -= byteCount
-	for ; byteCount > 0; byteCount -= blockSize {
+	for ; byteCount > 0; byteCount -= d.transform.blockLength {
 		if err := d.transform.computeBlock(byteCount); err != nil {
 			return err
 		}

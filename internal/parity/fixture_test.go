@@ -24,11 +24,26 @@ type fixture struct {
 // newFixture encodes members of the given sizes in random slots, with fillers if they are too few.
 func newFixture(t testing.TB, seed byte, sizes ...int) *fixture {
 	t.Helper()
+	return encodeFixture(t, seed, false, sizes)
+}
+
+// newCutFixture cuts the members instead of adding fillers.
+func newCutFixture(t testing.TB, seed byte, sizes ...int) *fixture {
+	t.Helper()
+	return encodeFixture(t, seed, true, sizes)
+}
+
+func encodeFixture(t testing.TB, seed byte, isCut bool, sizes []int) *fixture {
+	t.Helper()
 	generator := rand.NewChaCha8([32]byte{seed})
 	f := &fixture{sealed: map[protocol.Slot][]byte{}, shards: map[Shard][]byte{}, random: rand.New(generator), deriver: &Deriver{}}
-	f.Length, f.ParityDigests = int64(slices.Max(sizes)), map[protocol.Slot]protocol.Digest{}
+	slotCount, pieceCount := max(protocol.MinColumnCount, len(sizes)), 1
+	if isCut {
+		slotCount, pieceCount = len(sizes), protocol.CountPieces(len(sizes))
+	}
+	f.Length, f.IsCut, f.ParityDigests = int64((slices.Max(sizes)+pieceCount-1)/pieceCount), isCut, map[protocol.Slot]protocol.Digest{}
 	var members []Shard
-	for index, slot := range f.random.Perm(protocol.SlotCount)[:max(protocol.MinColumnCount, len(sizes))] {
+	for index, slot := range f.random.Perm(protocol.SlotCount)[:slotCount] {
 		column := NewFiller(protocol.Slot(slot), new(protocol.MemberKey))
 		_, _ = generator.Read(column.Key[:])
 		if index < len(sizes) {
@@ -36,7 +51,7 @@ func newFixture(t testing.TB, seed byte, sizes ...int) *fixture {
 			_, _ = generator.Read(sealed)
 			f.sealed[column.Slot], column.Size, column.Digest = sealed, int64(len(sealed)), sha256.Sum256(sealed)
 			members = append(members, Shard{Slot: column.Slot})
-			f.shards[Shard{Slot: column.Slot}] = testassert.RequireValue(computeColumn(column.Key, sealed, 0, f.Length))
+			f.shards[Shard{Slot: column.Slot}] = testassert.RequireValue(computeColumn(column.Key, sealed, 0, f.Length*int64(pieceCount)))
 		}
 		f.Columns = append(f.Columns, column)
 	}
@@ -100,12 +115,12 @@ func (f *fixture) listShards() (shards []Shard) {
 func (f *fixture) chooseSources() (sources, others []Shard) {
 	shards := f.listShards()
 	f.random.Shuffle(len(shards), func(left, right int) { shards[left], shards[right] = shards[right], shards[left] })
-	return shards[:len(f.Columns)], shards[len(f.Columns):]
+	return shards[:f.countColumns()], shards[f.countColumns():]
 }
 
 func (f *fixture) openSources(shards []Shard, offset int64) (sources []Source) {
 	for _, shard := range shards {
-		sources = append(sources, Source{shard, bytes.NewReader(f.shards[shard][min(offset, int64(len(f.shards[shard]))):])})
+		sources = append(sources, Source{shard, bytes.NewReader(f.shards[shard][min(offset*int64(f.countPieces(shard)), int64(len(f.shards[shard]))):])})
 	}
 	return sources
 }
@@ -148,14 +163,14 @@ func (f *fixture) expectDerivation(t *testing.T, sources, targets []Shard) {
 
 // readMember decodes a range with no key but that of the member in slot.
 func (f *fixture) readMember(slot protocol.Slot, sources []Shard, offset, length int64) ([]byte, error) {
-	stripe := Stripe{Length: f.Length}
+	stripe := Stripe{Length: f.Length, IsCut: f.IsCut}
 	for _, column := range f.Columns {
 		if column.Slot != slot {
 			column = Column{Slot: column.Slot}
 		}
 		stripe.Columns = append(stripe.Columns, column)
 	}
-	reader, err := NewMemberReader(&stripe, slot, f.openSources(sources, offset), offset, length)
+	reader, err := NewMemberReader(&stripe, slot, f.openSources(sources, offset/int64(f.getPieceCount())), offset, length)
 	if err != nil {
 		return nil, err
 	}

@@ -1,10 +1,14 @@
 package parity
 
-import "custody/internal/protocol"
+import (
+	"cmp"
+
+	"custody/internal/protocol"
+)
 
 // NewStripe converts what a group has reported. A column without a reported key is one unknown of the code.
 func NewStripe(layout *protocol.StripeLayout) *Stripe {
-	stripe := &Stripe{Length: layout.Length, ParityDigests: map[protocol.Slot]protocol.Digest{}}
+	stripe := &Stripe{Length: layout.Length, IsCut: layout.CutSlots != 0, ParityDigests: map[protocol.Slot]protocol.Digest{}}
 	var columns [protocol.SlotCount]Column
 	for _, filler := range layout.Fillers {
 		columns[filler.Slot%protocol.SlotCount] = NewFiller(filler.Slot, &filler.Key)
@@ -16,7 +20,7 @@ func NewStripe(layout *protocol.StripeLayout) *Stripe {
 			columns[slot] = Column{Key: &shard.Key, Size: shard.Label.Size, Digest: shard.Label.Digest}
 		}
 	}
-	for slot := range layout.ColumnSlots.IterateSlots() {
+	for slot := range cmp.Or(layout.CutSlots, layout.ColumnSlots).IterateSlots() {
 		columns[slot].Slot = slot
 		stripe.Columns = append(stripe.Columns, columns[slot])
 	}

@@ -9,11 +9,16 @@
 // bytes themselves would expose the tail of the longest member, and would expose a deleted member for as long as the
 // parity exists. Erasing the key turns a column into noise, which still counts as one unknown of the code.
 //
+// A stripe with few members cuts each into p columns, its pieces, so that a row has only 1/p of a member's length. The pieces
+// interleave byte by byte: ranges and digests then still take one pass. A member is read and written with all its pieces, p bytes
+// for each byte of a row, and counts as one shard among k sources. Only the members together are enough with fewer.
+//
 // The stored format is:
 //
-//	column      AES-256-CTR of the padded sealed bytes; the counter starts at 0
+//	column      AES-256-CTR of the sealed bytes, padded to p times the stripe's length; the counter starts at 0
+//	piece j     the bytes j, j + p, j + 2p and so on of that, for j from 0 to p - 1
 //	parity row  the sum over the columns c of column c / ((k + slot) XOR c), in GF(2^8) with the polynomial 0x11D;
-//	            c counts the columns from 0 in slot order
+//	            c counts the columns from 0 in slot order, and the pieces of one member in the order of j
 package parity
 
 import (
@@ -37,7 +42,7 @@ func (s Shard) String() string {
 	return fmt.Sprintf("column %d", s.Slot)
 }
 
-// Column describes the contents of one column.
+// Column describes the contents of one column, or of all pieces of one member.
 type Column struct {
 	Slot protocol.Slot
 	// Key is nil if it has been erased, or if the caller may not read this member. The other fields are then ignored.
@@ -54,16 +59,30 @@ func NewFiller(slot protocol.Slot, key *protocol.MemberKey) Column {
 
 func (c Column) isKnownFiller() bool { return c.Key != nil && c.Size == 0 }
 
-// Stripe is what a caller knows about one stripe. Its Length and the slots of its Columns never change.
+// Stripe is what a caller knows about one stripe. Its Length, IsCut and the slots of its Columns never change.
 type Stripe struct {
-	Length  int64    // Of each shard, in bytes.
+	Length  int64    // Of each parity row, in bytes.
 	Columns []Column // In ascending slot order.
+	IsCut   bool     // Each of Columns has protocol.CountPieces pieces.
 	// ParityDigests has the digest of each parity row that has been computed before.
 	ParityDigests map[protocol.Slot]protocol.Digest
 }
 
+// countPieces returns the number of rows of the code's matrix that shard has.
+func (s *Stripe) countPieces(shard Shard) int {
+	if shard.IsParity || !s.IsCut {
+		return 1
+	}
+	return protocol.CountPieces(len(s.Columns))
+}
+
+// getPieceCount returns countPieces of a member.
+func (s *Stripe) getPieceCount() int { return s.countPieces(Shard{}) }
+
+func (s *Stripe) countColumns() int { return len(s.Columns) * s.getPieceCount() }
+
 func (s *Stripe) validateLayout() error {
-	if count := len(s.Columns); count < protocol.MinColumnCount || count > protocol.MaxColumnCount {
+	if count := s.countColumns(); count < protocol.MinColumnCount || count > protocol.MaxColumnCount {
 		return newInvalidError("the stripe has %d columns, expected %d to %d", count, protocol.MinColumnCount, protocol.MaxColumnCount)
 	}
 	if s.Length <= 0 || s.Length > protocol.MaxObjectSize {
@@ -73,31 +92,32 @@ func (s *Stripe) validateLayout() error {
 		if column.Slot >= protocol.SlotCount || index > 0 && column.Slot <= s.Columns[index-1].Slot {
 			return newInvalidError("column index %d has slot %d, expected ascending slots below %d", index, column.Slot, protocol.SlotCount)
 		}
-		if column.Key != nil && (column.Size < 0 || column.Size > s.Length) {
-			return newInvalidError("column %d has size %d, expected 0 to the stripe's length of %d", column.Slot, column.Size, s.Length)
+		if maxSize := s.Length * int64(s.getPieceCount()); column.Key != nil && (column.Size < 0 || column.Size > maxSize) {
+			return newInvalidError("column %d has size %d, expected 0 to %d", column.Slot, column.Size, maxSize)
 		}
 	}
 	return nil
 }
 
-// findRow returns the index of shard in the code's matrix, whose columns precede its parity rows.
+// findRow returns the index of shard, or of its first piece, in the code's matrix, whose columns precede its parity rows.
 func (s *Stripe) findRow(shard Shard) (int, error) {
 	if shard.IsParity && shard.Slot < protocol.SlotCount {
-		return len(s.Columns) + int(shard.Slot), nil
+		return s.countColumns() + int(shard.Slot), nil
 	}
 	index := slices.IndexFunc(s.Columns, func(column Column) bool { return column.Slot == shard.Slot })
 	if index < 0 {
 		return 0, newInvalidError("the stripe has no %s", shard)
 	}
-	return index, nil
+	return index * s.getPieceCount(), nil
 }
 
 // findKeyedColumn returns the column of slot, which must have its key.
 func (s *Stripe) findKeyedColumn(slot protocol.Slot) (Column, error) {
-	index, err := s.findRow(Shard{Slot: slot})
+	row, err := s.findRow(Shard{Slot: slot})
 	if err != nil {
 		return Column{}, err
 	}
+	index := row / s.getPieceCount()
 	if s.Columns[index].Key == nil {
 		return Column{}, newInvalidError("column %d has no key", slot)
 	}

@@ -10,8 +10,12 @@ import (
 	"github.com/klauspost/reedsolomon"
 )
 
-// blockSize is the number of bytes of each shard that are in memory at once. The at most 24 blocks fit into a core's cache.
-const blockSize = 32 << 10
+const (
+	// blockSize bounds the bytes of each shard that are in memory at once. The at most 24 blocks fit into a core's cache.
+	blockSize = 32 << 10
+	// vectorAlignment divides the lengths that the library multiplies without a slower tail.
+	vectorAlignment = 64
+)
 
 // Source supplies the bytes of one shard.
 type Source struct {
@@ -40,22 +44,31 @@ var getCodes = sync.OnceValue(func() (codes [protocol.MaxColumnCount + 1]reedsol
 type transform struct {
 	sources     []Source
 	product     reedsolomon.Encoder
-	blocks      [][]byte // One for each source, and then one for each target.
-	blockLength int64
-	buffers     [][]byte // The memory of blocks.
+	blocks      [][]byte // One for each source, and then one for each target. That of a cut member has all its pieces.
+	operands    []operand
+	vectors     [][]byte // The bytes of each operand.
+	blockLength int64    // Of a parity row.
+	buffers     [][]byte // The memory of blocks, and then that of the vectors of pieces.
 	// Stripes with the same slots share their product. Those of one derivation mostly do, and are few.
 	products map[productKey]reedsolomon.Encoder
 }
 
-// productKey has the rows, in the code's matrix, of the sources and then of the targets.
+// operand is an input or an output of the product: a whole shard, or one piece of a cut member.
+type operand struct {
+	blockIndex             int
+	pieceIndex, pieceCount int
+}
+
+// productKey has the rows, in the code's matrix, of the inputs and then of the outputs.
 type productKey struct {
 	sourceCount int
 	rows        string
 }
 
-// beginStripe needs one distinct source for each column of the stripe. length bounds the bytes that the transform will read from each.
+// beginStripe needs distinct sources with a piece or a row for each column of the stripe, and at most one source for each column.
+// length bounds the bytes that the transform will read from each parity row.
 func (t *transform) beginStripe(stripe *Stripe, sources []Source, targets []Shard, length int64) error {
-	key, err := getProductKey(stripe, sources, targets)
+	key, err := t.chooseOperands(stripe, sources, targets)
 	if err != nil {
 		return err
 	}
@@ -67,37 +80,50 @@ func (t *transform) beginStripe(stripe *Stripe, sources []Source, targets []Shar
 			return err
 		}
 	}
-	t.sources, t.product, t.blockLength = sources, t.products[key], min(length, blockSize)
-	if len(t.buffers) < len(key.rows) || int64(len(t.buffers[0])) < t.blockLength {
-		t.buffers = reedsolomon.AllocAligned(max(len(key.rows), len(t.buffers)), int(t.blockLength))
+	pieceCount, blockCount := int64(stripe.getPieceCount()), len(sources)+len(targets)
+	t.sources, t.product, t.blockLength = sources, t.products[key], min(length, blockSize/pieceCount&^(vectorAlignment-1))
+	bufferCount, bufferLength := blockCount, int(t.blockLength*pieceCount)
+	if pieceCount > 1 {
+		bufferCount += len(t.operands)
 	}
-	t.blocks = append(t.blocks[:0], t.buffers[:len(key.rows)]...)
+	if len(t.buffers) < bufferCount || len(t.buffers[0]) < bufferLength {
+		t.buffers = reedsolomon.AllocAligned(max(bufferCount, len(t.buffers)), bufferLength)
+	}
+	t.blocks = append(t.blocks[:0], t.buffers[:blockCount]...)
 	return nil
 }
 
-func getProductKey(stripe *Stripe, sources []Source, targets []Shard) (productKey, error) {
-	if len(sources) != len(stripe.Columns) {
-		return productKey{}, newInvalidError("there are %d sources, expected one for each of the stripe's %d columns", len(sources), len(stripe.Columns))
+// chooseOperands takes one row of the matrix from every source, so that the result checks them all, and further pieces only where sources are lacking.
+func (t *transform) chooseOperands(stripe *Stripe, sources []Source, targets []Shard) (productKey, error) {
+	columnCount := stripe.countColumns()
+	rows, lackingCount := make([]byte, 0, protocol.MaxColumnCount+protocol.SlotCount), columnCount-len(sources)
+	t.operands = t.operands[:0]
+	addOperands := func(blockIndex int, shard Shard, count int) error {
+		row, err := stripe.findRow(shard)
+		if err == nil && blockIndex < len(sources) && slices.Contains(rows, byte(row)) {
+			err = newInvalidError("%s is a source twice", shard)
+		}
+		for pieceIndex := range count {
+			rows, t.operands = append(rows, byte(row+pieceIndex)), append(t.operands, operand{blockIndex, pieceIndex, stripe.countPieces(shard)})
+		}
+		return err
 	}
-	rows := make([]byte, 0, protocol.MaxColumnCount+protocol.SlotCount)
-	for _, source := range sources {
-		row, err := stripe.findRow(source.Shard)
-		if err != nil {
+	for index, source := range sources {
+		furtherCount := min(stripe.countPieces(source.Shard)-1, max(lackingCount, 0))
+		lackingCount -= furtherCount
+		if err := addOperands(index, source.Shard, 1+furtherCount); err != nil {
 			return productKey{}, err
 		}
-		if slices.Contains(rows, byte(row)) {
-			return productKey{}, newInvalidError("%s is a source twice", source.Shard)
-		}
-		rows = append(rows, byte(row))
 	}
-	for _, target := range targets {
-		row, err := stripe.findRow(target)
-		if err != nil {
+	if lackingCount != 0 {
+		return productKey{}, newInvalidError("there are %d sources, expected one for each of the stripe's %d columns", len(sources), columnCount)
+	}
+	for index, target := range targets {
+		if err := addOperands(len(sources)+index, target, stripe.countPieces(target)); err != nil {
 			return productKey{}, err
 		}
-		rows = append(rows, byte(row))
 	}
-	return productKey{len(sources), string(rows)}, nil
+	return productKey{columnCount, string(rows)}, nil
 }
 
 // createProduct finds, for each target, the factor of each source.
@@ -118,15 +144,47 @@ func createProduct(key productKey) (reedsolomon.Encoder, error) {
 	return reedsolomon.New(key.sourceCount, len(coefficients), append(slices.Clip(libraryOptions), reedsolomon.WithCustomMatrix(coefficients))...)
 }
 
-// computeBlock fills blocks with the next bytes of every source and target: at most remainingCount.
+// computeBlock fills blocks with the next bytes of every source and target: at most remainingCount of each row or piece.
 func (t *transform) computeBlock(remainingCount int64) error {
-	for index, block := range t.blocks {
-		t.blocks[index] = block[:min(t.blockLength, remainingCount)]
+	length := int(min(t.blockLength, remainingCount))
+	t.vectors = t.vectors[:0]
+	for index, used := range t.operands {
+		vector := t.buffers[used.blockIndex]
+		t.blocks[used.blockIndex] = vector[:length*used.pieceCount]
+		if used.pieceCount > 1 {
+			vector = t.buffers[len(t.blocks)+index]
+		}
+		t.vectors = append(t.vectors, vector[:length])
 	}
 	for index, source := range t.sources {
 		if _, err := io.ReadFull(source.Reader, t.blocks[index]); err != nil {
 			return &SourceError{source.Shard, rejectEOF(err)}
 		}
 	}
-	return t.product.Encode(t.blocks)
+	for index, used := range t.operands {
+		if used.pieceCount > 1 && used.blockIndex < len(t.sources) {
+			gatherPiece(t.vectors[index], t.blocks[used.blockIndex][used.pieceIndex:], used.pieceCount)
+		}
+	}
+	if err := t.product.Encode(t.vectors); err != nil {
+		return err
+	}
+	for index, used := range t.operands {
+		if used.pieceCount > 1 && used.blockIndex >= len(t.sources) {
+			scatterPiece(t.blocks[used.blockIndex][used.pieceIndex:], t.vectors[index], used.pieceCount)
+		}
+	}
+	return nil
+}
+
+func gatherPiece(piece, block []byte, stride int) {
+	for index := range piece {
+		piece[index] = block[index*stride]
+	}
+}
+
+func scatterPiece(block, piece []byte, stride int) {
+	for index, value := range piece {
+		block[index*stride] = value
+	}
 }

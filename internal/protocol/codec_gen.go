@@ -22052,8 +22052,8 @@ func (z *StoreItem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StoredStripe) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendInt64(o, z.Length)
 	o = msgp.AppendUint64(o, uint64(z.Created))
@@ -22071,6 +22071,7 @@ func (z *StoredStripe) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint16(o, uint16(z.CutSlots))
 	return
 }
 
@@ -22200,6 +22201,18 @@ func (z *StoredStripe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0009 uint16
+			zb0009, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CutSlots")
+				return
+			}
+			z.CutSlots = SlotSet(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -22218,6 +22231,7 @@ func (z *StoredStripe) Msgsize() (s int) {
 	for za0001 := range z.Columns {
 		s += z.Columns[za0001].Msgsize()
 	}
+	s += msgp.Uint16Size
 	return
 }
 
@@ -22501,8 +22515,8 @@ func (z StripeID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StripeLayout) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendInt64(o, z.Length)
 	o = msgp.AppendUint16(o, uint16(z.ColumnSlots))
@@ -22522,6 +22536,7 @@ func (z *StripeLayout) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint16(o, uint16(z.CutSlots))
 	return
 }
 
@@ -22608,6 +22623,18 @@ func (z *StripeLayout) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint16
+			zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CutSlots")
+				return
+			}
+			z.CutSlots = SlotSet(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -22630,6 +22657,7 @@ func (z *StripeLayout) Msgsize() (s int) {
 	for za0002 := range z.Fillers {
 		s += z.Fillers[za0002].Msgsize()
 	}
+	s += msgp.Uint16Size
 	return
 }
 

@@ -87,6 +87,7 @@ type StoredStripe struct {
 	IsEstablished bool
 	FirstDeleteAt Timestamp    // When the first of its members ended, or zero.
 	Columns       []ColumnPlan // Those that still have their keys, in slot order.
+	CutSlots      SlotSet      // As in StripeLayout. It needs FormatTolerance.
 }
 
 // MissingHolder is a holder that MarkHolders has marked.

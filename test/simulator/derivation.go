@@ -75,7 +75,9 @@ func (w *derivationWriter) ComputeRanges(ranges []holder.StripeRange, done func(
 	var byteCount int64
 	results := make([]holder.RangeResult, len(ranges))
 	for index, computed := range ranges {
-		byteCount += computed.Length * int64(len(computed.Sources))
+		for _, source := range computed.Sources {
+			byteCount += computed.Length * w.jobs[computed.JobIndex].Stripe.GetShardScale(source.Object)
+		}
 		results[index] = w.computeRange(computed)
 	}
 	w.cluster.observeStep(stepRangesComputed, w.receiver)
@@ -111,10 +113,15 @@ func (w *derivationWriter) computeRange(computed holder.StripeRange) holder.Rang
 // checkRange fails the run unless the range has enough distinct sources, and begins a stripe or continues the previous range.
 func (w *derivationWriter) checkRange(computed holder.StripeRange) {
 	stripe, objects := &w.jobs[computed.JobIndex].Stripe, map[protocol.ObjectID]bool{}
+	var members protocol.SlotSet
 	for _, source := range computed.Sources {
 		objects[source.Object] = true
+		if !source.Object.IsParity() {
+			members.AddSlot(source.Object.GetSlot())
+		}
 	}
-	if len(objects) != len(computed.Sources) || len(objects)+len(stripe.Fillers) != stripe.ColumnSlots.CountSlots() {
+	hasAllPieces := stripe.CutSlots != 0 && members == stripe.CutSlots
+	if len(objects) != len(computed.Sources) || len(objects)+len(stripe.Fillers) != stripe.ColumnSlots.CountSlots() && !hasAllPieces {
 		w.cluster.failRun("peer %s computes stripe %+v from %+v", w.receiver, stripe, computed)
 	}
 	hasSameSources := slices.EqualFunc(computed.Sources, w.previous.Sources, func(left, right holder.ShardBytes) bool { return left.Object == right.Object })

@@ -63,11 +63,24 @@ func newStripeJob(job *protocol.DerivationJob, index int) *stripeJob {
 	return created
 }
 
+// getSourceCount counts a cut member as one source, as the ledger does, unless the stripe has no parity and so needs all pieces of all members.
 func (j *stripeJob) getSourceCount() int {
+	if j.Stripe.CutSlots != 0 && !slices.ContainsFunc(j.shards, func(shard *sourceShard) bool { return shard.Label.Object.IsParity() }) {
+		return j.Stripe.CutSlots.CountSlots()
+	}
 	return j.Stripe.ColumnSlots.CountSlots() - len(j.Stripe.Fillers)
 }
 
-func (j *stripeJob) getRangeLength() int64 { return min(j.Stripe.Length-j.offset, maxRangeLength) }
+// getMaxRangeLength keeps the range of a member within maxRangeLength, with all its pieces.
+func (j *stripeJob) getMaxRangeLength() int64 {
+	return maxRangeLength / int64(j.Stripe.GetPieceCount())
+}
+
+func (j *stripeJob) getRangeLength() int64 {
+	return min(j.Stripe.Length-j.offset, j.getMaxRangeLength())
+}
+
+func (j *stripeJob) hasSeveralRanges() bool { return j.Stripe.Length > j.getMaxRangeLength() }
 
 // penalizeParityRows takes the result that intact sources decode to a wrong digest: one of their parity rows belongs to other columns.
 // Only a rebuild starts again, with other rows. Its document's digest checks every source, which a new parity row would not.
@@ -172,8 +185,8 @@ func chooseSources(shards []*sourceShard, count int) []*sourceShard {
 func selectWindow(jobs []*stripeJob) []*stripeJob {
 	var size int64
 	for index, job := range jobs {
-		size += job.getRangeLength() * int64(job.getSourceCount())
-		if index > 0 && (size > maxWindowSize || max(jobs[0].Stripe.Length, job.Stripe.Length) > maxRangeLength) {
+		size += job.getRangeLength() * int64(job.getSourceCount()*job.Stripe.GetPieceCount())
+		if index > 0 && (size > maxWindowSize || jobs[0].hasSeveralRanges() || job.hasSeveralRanges()) {
 			return jobs[:index]
 		}
 	}
@@ -206,22 +219,31 @@ func (r *sourceRequest) getSize() (size int64) {
 	return size
 }
 
-// planRequests returns the requests for the sources of window that have no bytes yet, with one for each holder unless that is too long.
+// planRequests returns the requests for the sources of window that have no bytes yet, with one for each holder and range unless that is too long.
 func planRequests(id protocol.GroupID, transfer protocol.TransferID, window []*stripeJob) (requests []*sourceRequest) {
-	byHolder := map[protocol.PeerID]*sourceRequest{}
+	type requestKey struct {
+		holder         protocol.PeerID
+		offset, length int64
+	}
+	open := map[requestKey]*sourceRequest{}
 	for _, job := range window {
 		for _, shard := range job.sources {
 			if shard.bytes != nil {
 				continue
 			}
-			request := byHolder[shard.Holder]
+			scale := job.Stripe.GetShardScale(shard.Label.Object)
+			key := requestKey{shard.Holder, job.offset * scale, maxRangeLength}
+			if job.hasSeveralRanges() {
+				key.length = job.getMaxRangeLength() * scale
+			}
+			request := open[key]
 			if request == nil || len(request.shards) == protocol.MaxBatchCount {
 				request = &sourceRequest{}
-				request.Holder, request.Request = shard.Holder, protocol.ColumnRequest{Group: id, Transfer: transfer, Offset: job.offset, Length: maxRangeLength}
-				byHolder[shard.Holder], requests = request, append(requests, request)
+				request.Holder, request.Request = shard.Holder, protocol.ColumnRequest{Group: id, Transfer: transfer, Offset: key.offset, Length: key.length}
+				open[key], requests = request, append(requests, request)
 			}
 			request.Request.Columns = append(request.Request.Columns, protocol.ColumnRef{Stripe: job.Stripe.ID, Object: shard.Label.Object})
-			request.Lengths, request.shards, request.jobs = append(request.Lengths, job.getRangeLength()), append(request.shards, shard), append(request.jobs, job)
+			request.Lengths, request.shards, request.jobs = append(request.Lengths, job.getRangeLength()*scale), append(request.shards, shard), append(request.jobs, job)
 		}
 	}
 	return requests

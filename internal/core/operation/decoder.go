@@ -21,7 +21,7 @@ const (
 type Decoding struct {
 	Label          protocol.Label         // Of the recorded copy.
 	Stripe         *protocol.StripeLayout // With the key of that member.
-	Offset, Length int64                  // Within the sealed object, and within each shard.
+	Offset, Length int64                  // Within the sealed object. The sources supply its protocol.GetRowRange.
 	Sources        []ColumnSource         // One for each column of Stripe.
 }
 

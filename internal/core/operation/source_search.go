@@ -23,8 +23,8 @@ type sourceSearch struct {
 	client         *Client
 	stripe         *protocol.StripeLayout
 	neededCount    int
-	offset, length int64
-	isCopyListed   bool // The group lists the object's own copy as unavailable.
+	offset, length int64 // Within the sealed object.
+	isCopyListed   bool  // The group lists the object's own copy as unavailable.
 
 	hasSlot, isStopped bool
 	startedAt          reactor.Instant
@@ -72,7 +72,7 @@ func (s *sourceSearch) rankShard(shard protocol.ShardLocation) []int {
 	return []int{
 		getCost(s.isLikelyUnavailable(shard)),
 		s.decoder.failures.shardCounts[shard.Label.Object],
-		getCost(s.decoder.prefersParity && !shard.Label.Object.IsParity()),
+		getCost((s.decoder.prefersParity || s.stripe.CutSlots != 0) && !shard.Label.Object.IsParity()), // A cut member is longer than a row.
 		getCost(s.client.table.Peers.IsOutboundOnly(shard.Holder)),
 	}
 }
@@ -149,10 +149,18 @@ func (s *sourceSearch) checkPresence(request *shardRequest) {
 	})
 }
 
+// getShardRange returns the range of shard that determines that of the search.
+func (s *sourceSearch) getShardRange(shard protocol.ObjectID) (offset, length int64) {
+	offset, length = protocol.GetRowRange(s.offset, s.length, s.stripe.GetPieceCount())
+	scale := s.stripe.GetShardScale(shard)
+	return offset * scale, length * scale
+}
+
 func (s *sourceSearch) requestColumn(request *shardRequest) {
 	holder := request.shard.Holder
+	offset, length := s.getShardRange(request.shard.Label.Object)
 	message := &protocol.ColumnRequest{
-		Group: s.decoder.group, Columns: []protocol.ColumnRef{{Stripe: s.stripe.ID, Object: request.shard.Label.Object}}, Offset: s.offset, Length: s.length,
+		Group: s.decoder.group, Columns: []protocol.ColumnRef{{Stripe: s.stripe.ID, Object: request.shard.Label.Object}}, Offset: offset, Length: length,
 	}
 	exchange := s.decoder.options.Downloader.RequestColumn(holder, message, func(header *protocol.ColumnHeader, err error) {
 		if running := request.monitor; running != nil {
@@ -167,7 +175,8 @@ func (s *sourceSearch) requestColumn(request *shardRequest) {
 // handleReply takes a nil exchange if the holder has answered no ping.
 func (s *sourceSearch) handleReply(request *shardRequest, exchange Exchange, header *protocol.ColumnHeader, err error) {
 	shard := &request.shard
-	if err == nil && header.Holder == shard.Holder && header.Length == s.length {
+	_, length := s.getShardRange(shard.Label.Object)
+	if err == nil && header.Holder == shard.Holder && header.Length == length {
 		s.addSource(ColumnSource{Shard: shard.Label.Object, Holder: shard.Holder, Exchange: exchange})
 	} else if exchange != nil {
 		exchange.Cancel()

@@ -32,13 +32,20 @@ type Job struct {
 	// IsUrgent lets the job go to an encoder that is nearly at its capacity.
 	IsUrgent bool
 
-	length                  int64
+	length                  int64 // Of each column and parity row.
 	columnCount, spareCount int
+	// Of a new stripe.
+	maxMemberSize int64
+	pieceCount    int
 }
 
 func (j *Job) addMember(member Document) {
-	j.Documents, j.length = append(j.Documents, member), max(j.length, member.Size)
-	j.columnCount = max(len(j.Documents), protocol.MinColumnCount)
+	j.Documents, j.maxMemberSize, j.pieceCount = append(j.Documents, member), max(j.maxMemberSize, member.Size), 1
+	if member.MayBeCut {
+		j.pieceCount = protocol.CountPieces(len(j.Documents))
+	}
+	_, j.length = protocol.GetRowRange(0, j.maxMemberSize, j.pieceCount)
+	j.columnCount = max(len(j.Documents)*j.pieceCount, protocol.MinColumnCount)
 }
 
 // Admission is what decides when a job starts, and which encoders accept it. The jobs of one derivation agree in it.
@@ -74,7 +81,7 @@ func (j *Job) getOutputSize() int64 {
 // getReadSize omits the fillers of a new stripe, which the encoder generates.
 func (j *Job) getReadSize() int64 {
 	if j.Stripe == 0 {
-		return int64(len(j.Documents)) * j.length
+		return int64(len(j.Documents)*j.pieceCount) * j.length
 	}
 	return int64(j.columnCount) * j.length
 }
@@ -100,7 +107,7 @@ func (j *Job) BuildStripePlan(random *rand.Rand) protocol.StripePlan {
 			continue
 		}
 		plan.ParitySlots.AddSlot(slot)
-		if len(plan.Columns) < j.columnCount {
+		if len(plan.Columns)*j.pieceCount < j.columnCount {
 			plan.Columns = append(plan.Columns, protocol.ColumnPlan{Slot: slot, Key: drawKey(random)})
 		}
 	}

@@ -30,6 +30,8 @@ type Document struct {
 	Copy   protocol.CopyRef // The documents of one batch have the same transfer.
 	Size   int64
 	Holder protocol.PeerID
+	// MayBeCut is set for all documents of a group whose format version lets a stripe cut its members. Any other adds fillers.
+	MayBeCut bool
 }
 
 func (d Document) getSlot() protocol.Slot { return d.Copy.Object.GetSlot() }
@@ -49,7 +51,7 @@ type Member struct {
 // Stripe is the state of one stripe.
 type Stripe struct {
 	ID          protocol.StripeID
-	Length      int64 // Of each shard, in bytes.
+	Length      int64 // Of each column and parity row, in bytes.
 	ColumnCount int
 	UsedSlots   protocol.SlotSet
 	Members     []Member

@@ -1,8 +1,13 @@
 package witness
 
-import "custody/internal/protocol"
+import (
+	"slices"
+
+	"custody/internal/protocol"
+)
 
 // collectDecodingPeers returns the non-witnesses that hold or expect as many shards of one stripe as it has columns, as an encoder does.
+// A cut member counts with all its pieces.
 // A learner gets the member keys with its snapshot, so the disk of such a peer would then have a second copy of each member.
 func (c leaderContext) collectDecodingPeers() map[protocol.PeerID]bool {
 	state, table := c.leader.GetLedger(), c.getStripes()
@@ -13,7 +18,7 @@ func (c leaderContext) collectDecodingPeers() map[protocol.PeerID]bool {
 				receivers[id.GetStripe()] = append(receivers[id.GetStripe()], pending.Receiver)
 			} else if document := state.GetRecords().FindObject(id); document != nil && len(pending.Items) == 0 {
 				for stripe := range table.IterateStripesOf(document) {
-					receivers[stripe.ID] = append(receivers[stripe.ID], pending.Receiver)
+					receivers[stripe.ID] = append(receivers[stripe.ID], slices.Repeat([]protocol.PeerID{pending.Receiver}, stripe.GetPieceCount())...)
 				}
 			}
 		}
@@ -25,7 +30,10 @@ func (c leaderContext) collectDecodingPeers() map[protocol.PeerID]bool {
 			shardCounts[receiver]++
 		}
 		for shard := range table.IterateShards(stripe) {
-			shardCounts[state.GetRecords().GetHolder(shard)]++
+			holder := state.GetRecords().GetHolder(shard)
+			if shardCounts[holder]++; !shard.Label.Object.IsParity() {
+				shardCounts[holder] += stripe.GetPieceCount() - 1
+			}
 		}
 		for peer, shardCount := range shardCounts {
 			if shardCount >= stripe.ColumnSlots.CountSlots() && !c.leader.GetGroupConfig().HasPeer(peer) {

@@ -31,6 +31,9 @@ func ValidateDerivation(command *protocol.PrepareDerivation) *protocol.Error {
 	return nil
 }
 
+// isCutPlan reports whether a valid plan creates a stripe that cuts its members, because it has no fillers in place of the lacking columns.
+func isCutPlan(plan *protocol.StripePlan) bool { return protocol.CountPieces(len(plan.Columns)) > 1 }
+
 func validateColumns(plan *protocol.StripePlan) *protocol.Error {
 	if len(plan.Columns) == 0 {
 		return nil
@@ -48,6 +51,9 @@ func validateColumns(plan *protocol.StripePlan) *protocol.Error {
 		}
 	}
 	columnCount, usedCount := len(plan.Columns), (members | plan.ParitySlots).CountSlots()
+	if members.CountSlots() == columnCount {
+		columnCount *= protocol.CountPieces(columnCount)
+	}
 	if columnCount < protocol.MinColumnCount || members == 0 || members&plan.ParitySlots != 0 || plan.RebuiltSlots != 0 || usedCount != columnCount+protocol.SpareShardCount {
 		return protocol.NewError(protocol.CodeInvalid,
 			"new stripe %s has %d columns, members in slots %016b and parity in %016b, expected at least %d columns, a member, no rebuild, and one shard in each of %d more slots than columns",
@@ -96,6 +102,9 @@ func (t *Table) PrepareDerivation(opened *transfers.Transfer, group protocol.Gro
 
 // acceptsMembers requires the recorded versions, available copies, and no other stripe that is being created for them.
 func (t *Table) acceptsMembers(plan *protocol.StripePlan) bool {
+	if isCutPlan(plan) && t.GetGuard().usesFormat1() {
+		return false
+	}
 	for _, planned := range plan.Columns {
 		if planned.Version == 0 {
 			continue
@@ -118,6 +127,15 @@ func (t *Table) createStripe(plan *protocol.StripePlan, transfer protocol.Transf
 	for _, planned := range plan.Columns {
 		s.ColumnSlots.AddSlot(planned.Slot)
 	}
+	if isCutPlan(plan) {
+		s.CutSlots = s.ColumnSlots
+	}
+	pieceCount := s.GetPieceCount()
+	for slot := range plan.ParitySlots.IterateSlots() {
+		if s.ColumnSlots.CountSlots() < len(plan.Columns)*pieceCount {
+			s.ColumnSlots.AddSlot(slot)
+		}
+	}
 	t.insertStripe(s)
 	for _, planned := range plan.Columns {
 		if planned.Version == 0 {
@@ -126,7 +144,8 @@ func (t *Table) createStripe(plan *protocol.StripePlan, transfer protocol.Transf
 		}
 		document := t.records.FindObject(planned.Object)
 		t.addMember(s, document, planned.Key)
-		s.Length = max(s.Length, document.Label.Size)
+		_, rowLength := protocol.GetRowRange(0, document.Label.Size, pieceCount)
+		s.Length = max(s.Length, rowLength)
 	}
 	t.updateHealth(s)
 	s.UsedSlots, s.FilledSlots = s.Members|plan.ParitySlots, s.Members
@@ -179,10 +198,10 @@ func (t *Table) CommitDerivation(closed *transfers.Transfer, command *protocol.C
 	}
 }
 
-// countSources returns the number of shards that a derivation reads. The encoder of a new stripe generates the fillers itself.
+// countSources returns the number of columns and rows that a derivation reads. The encoder of a new stripe generates the fillers itself.
 func (s *Stripe) countSources() int {
 	if !s.IsEncoded {
-		return s.Members.CountSlots()
+		return s.Members.CountSlots() * s.GetPieceCount()
 	}
 	return s.ColumnSlots.CountSlots()
 }
@@ -194,7 +213,9 @@ func (t *Table) finishEncoding(s *Stripe) {
 	}
 	s.IsEncoded = true
 	for slot := range (s.ColumnSlots &^ s.Members).IterateSlots() {
-		t.eraseColumn(s.getColumn(slot))
+		if s.CutSlots == 0 { // The further pieces have no keys, and an erasure makes each witness rewrite its log.
+			t.eraseColumn(s.getColumn(slot))
+		}
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 
 // buildLayout includes the key of each member that revealsKey accepts. It omits the unrecovered records, which nobody may read or decode.
 func (t *Table) buildLayout(s *Stripe, revealsKey func(*records.Object) bool) protocol.StripeLayout {
-	layout := protocol.StripeLayout{ID: s.ID, Length: s.Length, ColumnSlots: s.ColumnSlots}
+	layout := protocol.StripeLayout{ID: s.ID, Length: s.Length, ColumnSlots: s.ColumnSlots, CutSlots: s.CutSlots}
 	for shard := range t.IterateShards(s) {
 		if shard.Damage == protocol.CodeUnrecovered {
 			continue
@@ -106,6 +106,9 @@ func (t *Table) grantColumn(holder protocol.PeerID, s *Stripe, id protocol.Objec
 		return protocol.ColumnGrant{Code: shard.Damage}
 	}
 	grant := protocol.ColumnGrant{Holder: t.records.GetHolder(shard), Copy: shard.Label.GetRef(), StripeLength: s.Length}
+	if !id.IsParity() {
+		grant.StripeLength *= int64(s.GetPieceCount())
+	}
 	if !id.IsParity() && grant.Holder == holder {
 		grant.Key = s.getColumn(id.GetSlot()).key
 	}

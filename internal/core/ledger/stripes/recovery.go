@@ -48,6 +48,9 @@ func ValidateSurvivorStripe(survivor *protocol.SurvivorStripe, isLocal func(prot
 	if count := stored.ColumnSlots.CountSlots(); count < protocol.MinColumnCount || count > protocol.MaxColumnCount {
 		return protocol.NewError(protocol.CodeInvalid, "stripe %s has %d columns, expected %d to %d", stored.ID, count, protocol.MinColumnCount, protocol.MaxColumnCount)
 	}
+	if count := stored.CutSlots.CountSlots(); count > 0 && (stored.CutSlots&^stored.ColumnSlots != 0 || count*protocol.CountPieces(count) != stored.ColumnSlots.CountSlots()) {
+		return protocol.NewError(protocol.CodeInvalid, "stripe %s cuts the members in slots %016b, whose pieces are not its columns in slots %016b", stored.ID, stored.CutSlots, stored.ColumnSlots)
+	}
 	for _, member := range survivor.Members {
 		if member.Key == (protocol.MemberKey{}) {
 			return protocol.NewError(protocol.CodeInvalid, "member %s of stripe %s has no key", member.Label.Object, stored.ID)

@@ -25,7 +25,7 @@ func (t *Table) listColumns(s *Stripe) []protocol.ColumnPlan {
 func (t *Table) storeStripe(s *Stripe) protocol.StoredStripe {
 	return protocol.StoredStripe{
 		ID: s.ID, Length: s.Length, Created: s.Created, ColumnSlots: s.ColumnSlots, UsedSlots: s.UsedSlots, FilledSlots: s.FilledSlots,
-		IsEncoded: s.IsEncoded, IsEstablished: s.IsEstablished, FirstDeleteAt: s.FirstDeleteAt, Columns: t.listColumns(s),
+		IsEncoded: s.IsEncoded, IsEstablished: s.IsEstablished, FirstDeleteAt: s.FirstDeleteAt, Columns: t.listColumns(s), CutSlots: s.CutSlots,
 	}
 }
 
@@ -76,7 +76,7 @@ func (t *Table) ReadSnapshot(snapshot *protocol.ParitySnapshot) error {
 func newStripe(stored *protocol.StoredStripe) *Stripe {
 	return &Stripe{
 		ID: stored.ID, Length: stored.Length, Created: stored.Created, ColumnSlots: stored.ColumnSlots, UsedSlots: stored.UsedSlots, FilledSlots: stored.FilledSlots,
-		IsEncoded: stored.IsEncoded, IsEstablished: stored.IsEstablished, FirstDeleteAt: stored.FirstDeleteAt,
+		IsEncoded: stored.IsEncoded, IsEstablished: stored.IsEstablished, FirstDeleteAt: stored.FirstDeleteAt, CutSlots: stored.CutSlots,
 	}
 }
 

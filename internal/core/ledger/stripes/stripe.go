@@ -16,12 +16,12 @@ type Stripe struct {
 	rows    [protocol.SlotCount]records.Index
 	index   records.StripeIndex
 
-	ColumnSlots, UsedSlots, FilledSlots protocol.SlotSet
+	ColumnSlots, UsedSlots, FilledSlots, CutSlots protocol.SlotSet
 	Health
 	IsEncoded, IsEstablished bool
 }
 
-// column is zero once its key is erased. A filler has only a key.
+// column is zero once its key is erased. A filler has only a key, and the column that counts a further piece of a member is always zero.
 type column struct {
 	member      records.Index
 	olderStripe records.StripeIndex // The next in the list of the member's stripes.
@@ -41,6 +41,9 @@ type Health struct {
 func (s *Stripe) getColumn(slot protocol.Slot) *column {
 	return &s.columns[(s.ColumnSlots & (1<<slot - 1)).CountSlots()]
 }
+
+// GetPieceCount returns the number of columns of each member. Every measure still counts a member as one shard, which errs on the safe side.
+func (s *Stripe) GetPieceCount() int { return protocol.CountPieces(s.CutSlots.CountSlots()) }
 
 // GetMissingSlots returns the used slots without an available shard.
 func (s *Stripe) GetMissingSlots() protocol.SlotSet {
