@@ -22,6 +22,7 @@ const (
 	standingModel   = "standing.pml"
 	restartModel    = "restart.pml"
 	stripeModel     = "stripe.pml"
+	stagedModel     = "staged.pml"
 )
 
 // expectedViolations maps each weakened variant to the property that it breaks.
@@ -67,6 +68,23 @@ var expectedViolations = map[string]string{
 	"WEAKEN_REMOVE_IGNORES_MEMBERS":    "protectedDocumentIsRecoverable",
 	"WEAKEN_REMOVE_IGNORES_SPARE_ROWS": "protectedDocumentIsRecoverable",
 	"WEAKEN_UNDISPERSED_SHARD_COUNTS":  "protectedDocumentIsRecoverable",
+
+	"WEAKEN_ABORT_DROPS_SHARED_STRIPE":         "acknowledgedVersionSurvivesOnePeer",
+	"WEAKEN_ABORT_KEEPS_STAGED_KEY":            "endedVersionHasNoKey",
+	"WEAKEN_ABSENCE_IS_CHECKED_AT_PREPARE":     "previousVersionEndsWithProtectedSuccessor",
+	"WEAKEN_COMMIT_WITHOUT_PROTECTION":         "acknowledgedVersionSurvivesOnePeer",
+	"WEAKEN_DELETE_KEEPS_STAGED_KEY":           "endedVersionHasNoKey",
+	"WEAKEN_ENCODING_SUFFICES":                 "previousVersionEndsWithProtectedSuccessor",
+	"WEAKEN_EXEMPT_COMMIT_IS_ACKNOWLEDGED":     "acknowledgedVersionSurvivesOnePeer",
+	"WEAKEN_MISSING_HOLDER_COUNTS":             "previousVersionEndsWithProtectedSuccessor",
+	"WEAKEN_PROTECTION_IS_CHECKED_AT_PROPOSAL": "previousVersionEndsWithProtectedSuccessor",
+	"WEAKEN_RECOVERY_ABORTS_STAGED_STORE":      "recoveryKeepsAcknowledgedVersion",
+	"WEAKEN_RECOVERY_COMMITS_STAGED_STORE":     "recoveryKeepsAcknowledgedVersion",
+	"WEAKEN_REFUSAL_KEEPS_STAGED_KEY":          "endedVersionHasNoKey",
+	"WEAKEN_REPEATABLE_OVERWRITE_IS_EXEMPT":    "previousVersionEndsWithProtectedSuccessor",
+	"WEAKEN_RETRY_KEEPS_STAGED_KEY":            "endedVersionHasNoKey",
+	"WEAKEN_STAGED_MEMBERS_COUNT":              "acknowledgedVersionSurvivesOnePeer",
+	"WEAKEN_STAGE_ERASES_PREVIOUS_KEY":         "acknowledgedVersionSurvivesOnePeer",
 
 	"WEAKEN_ANY_REPLICA_COUNTS":           "readIsLatest",
 	"WEAKEN_APPLIED_STATE_SUFFICES":       "readIsLatest",
@@ -154,6 +172,7 @@ func TestProtocolHasNoViolation(t *testing.T) {
 		"3 peers, 3 transfers and 2 corrupt copies":         {custodyModel, "-DPEER_COUNT=3", "-DTRANSFER_COUNT=3", "-DDAMAGE_COUNT=2"},
 		"2 peers, 3 transfers, a corrupt copy and rebuilds": {custodyModel, "-DTRANSFER_COUNT=3", "-DDAMAGE_COUNT=1", "-DALLOWS_REBUILDS=1"},
 		"a stripe and its replacement":                      {stripeModel},
+		"3 staged stores and the loss of a peer":            {stagedModel},
 		"a quorum read beside 3 entries":                    {quorumReadModel},
 		"a client beside 2 revoked peers":                   {standingModel},
 		"2 crashes of 1 of 5 voters":                        {restartModel},
@@ -189,7 +208,7 @@ func TestEachWeakenedVariantFails(t *testing.T) {
 func mapVariantsToModels(t *testing.T) map[string]string {
 	t.Helper()
 	models := map[string]string{}
-	for _, model := range []string{custodyModel, quorumReadModel, standingModel, restartModel, stripeModel} {
+	for _, model := range []string{custodyModel, quorumReadModel, standingModel, restartModel, stripeModel, stagedModel} {
 		for _, variant := range variantPattern.FindAllString(string(readModel(t, model)), -1) {
 			models[variant] = model
 		}
