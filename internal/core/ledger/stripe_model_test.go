@@ -51,6 +51,9 @@ func (m *stripeModel) prepareNewStripe() {
 	if memberCount > 0 {
 		m.lastStripe++
 		plan := m.planStripe(m.lastStripe, memberCount)
+		if m.lastStripe%2 == 0 && m.GetFormat() >= protocol.FormatTolerance {
+			plan = m.planCutStripe(m.lastStripe, memberCount)
+		}
 		for _, planned := range plan.Columns {
 			m.versions[planned.Key] = planned
 		}

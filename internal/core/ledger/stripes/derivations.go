@@ -68,6 +68,14 @@ func (t *Table) PrepareDerivation(opened *transfers.Transfer, group protocol.Gro
 		return t.ledger.Transfers.FindTransfer(id) == nil
 	})
 	codes := slices.Repeat([]protocol.Code{protocol.CodeSuperseded}, len(command.Stripes))
+	// The guard looks up the transfer of each shard, so it must run before any record is attached to opened, which is not pending yet.
+	replaceable := make([]protocol.SlotSet, len(command.Stripes))
+	for index, plan := range command.Stripes {
+		replaceable[index] = plan.ParitySlots
+		if s := t.FindStripe(plan.ID); s != nil {
+			replaceable[index] = t.GetGuard().selectReplaceable(s, plan.ParitySlots&s.UsedSlots, command.Encoder)
+		}
+	}
 	for index := range command.Stripes {
 		plan := &command.Stripes[index]
 		s := t.FindStripe(plan.ID)
@@ -77,7 +85,7 @@ func (t *Table) PrepareDerivation(opened *transfers.Transfer, group protocol.Gro
 		case isNew || s == nil || t.derivations[s.ID] != 0:
 			continue
 		}
-		previousCount, paritySlots := len(opened.Objects), t.GetGuard().selectReplaceable(s, plan.ParitySlots&s.UsedSlots, command.Encoder)
+		previousCount := len(opened.Objects)
 		addOutput := func(id protocol.ObjectID, target *records.Object) {
 			// A pending handoff may commit first, and the derivation would then replace a healthy copy.
 			if target == nil || target.Handoff == 0 {
@@ -88,7 +96,7 @@ func (t *Table) PrepareDerivation(opened *transfers.Transfer, group protocol.Gro
 			member := t.GetMember(s, slot)
 			addOutput(member.Label.Object, member)
 		}
-		for slot := range paritySlots.IterateSlots() {
+		for slot := range replaceable[index].IterateSlots() {
 			addOutput(protocol.NewParityID(group, command.GroupCount, s.ID, slot), t.GetRow(s, slot))
 		}
 		if len(opened.Objects) > previousCount {
