@@ -25,12 +25,15 @@ type parityOracle struct {
 	witnesses map[protocol.PeerID]bool
 	// claimedStripes has each stripe that was the only one of a document while that counted as protected.
 	claimedStripes map[protocol.StripeID]bool
+	// establishedStripes has those of them that were established during such a claim. They owe the target, and the others a tolerance of 1.
+	establishedStripes map[protocol.StripeID]bool
 }
 
 func newParityOracle() parityOracle {
 	return parityOracle{
 		members: map[protocol.ObjectID]*memberState{}, keyOwners: map[protocol.MemberKey]protocol.ObjectID{},
 		formerCopies: map[copyKey]protocol.Generation{}, witnesses: map[protocol.PeerID]bool{}, claimedStripes: map[protocol.StripeID]bool{},
+		establishedStripes: map[protocol.StripeID]bool{},
 	}
 }
 

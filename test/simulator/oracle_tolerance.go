@@ -122,8 +122,9 @@ func (t toleranceOracle) checkClaims(facts *groupFacts) {
 		}
 		document := t.getDocument(facts, label.Object)
 		hasTolerantStripe := slices.ContainsFunc(document.stripes, func(stripe *stripeFacts) bool { return isTolerant[stripe] })
-		if hasTolerantStripe && len(document.stripes) == 1 && !t.parity.claimedStripes[document.stripes[0].id] && t.state.isClaimed(label) {
-			t.parity.claimedStripes[document.stripes[0].id] = true
+		if len(document.stripes) == 1 && !t.parity.establishedStripes[document.stripes[0].id] && t.state.isClaimed(label) {
+			id := document.stripes[0].id
+			t.parity.claimedStripes[id], t.parity.establishedStripes[id] = true, hasTolerantStripe && t.state.ledger.GetStripes().FindStripe(id).IsEstablished
 		}
 		if hasTolerantStripe || !t.state.isClaimed(label) {
 			continue
@@ -200,7 +201,7 @@ func (t toleranceOracle) getRequiredTolerance(change stripeChange) int {
 		return -1
 	case !t.parity.claimedStripes[change.before.id], isRelease && slices.ContainsFunc(change.removedRows, func(row shardFacts) bool { return row.holder.node.IsEvacuating() }):
 		return 0
-	case (isRelease || len(change.endedMembers) > 0) && c.mayLackSpace(), len(change.endedMembers) > 0 && len(t.listUnfilledMembers(change)) == 0:
+	case !t.parity.establishedStripes[change.before.id], (isRelease || len(change.endedMembers) > 0) && c.mayLackSpace(), len(change.endedMembers) > 0 && len(t.listUnfilledMembers(change)) == 0:
 		return min(c.getTarget(), 1)
 	default:
 		return c.getTarget()
@@ -210,7 +211,11 @@ func (t toleranceOracle) getRequiredTolerance(change stripeChange) int {
 // checkStayingDocument checks T2 for a member of a stripe that has lost something.
 func (t toleranceOracle) checkStayingDocument(before, after *documentFacts, change stripeChange) {
 	c, id := t.cluster, after.label.Object
-	required := min(t.getRequiredTolerance(change), change.before.measureTolerance(t.doesRemain))
+	previous := change.before.measureTolerance(t.doesRemain)
+	if _, wasExposed := before.findFatalLoss(t.doesRemain, 1); previous == 0 && !wasExposed { // The stripe needs its encoder, but the document does not.
+		previous = 1
+	}
+	required := min(t.getRequiredTolerance(change), previous)
 	if required < 0 {
 		return
 	}
@@ -218,7 +223,7 @@ func (t toleranceOracle) checkStayingDocument(before, after *documentFacts, chan
 		c.failRun("T2: after %s, the loss of %v destroys document %s, which must tolerate %d; its remaining shards were %s and are %s",
 			change, lost, id, required, before.describeStripes(t.doesRemain), after.describeStripes(t.mayRemain))
 	}
-	if change.isRemoved && len(change.endedMembers) == 0 && t.parity.claimedStripes[change.before.id] {
+	if change.isRemoved && len(change.endedMembers) == 0 && t.parity.establishedStripes[change.before.id] {
 		expected := min(change.before.countSpares(func(shard shardFacts) bool {
 			return t.doesRemain(shard) && t.mayBeAvailable(shard) && !shard.label.IsOnEncoder()
 		}), minWriteSpareCount)
@@ -227,7 +232,7 @@ func (t toleranceOracle) checkStayingDocument(before, after *documentFacts, chan
 		}
 	}
 	unfilled := t.listUnfilledMembers(change)
-	if len(unfilled) == 0 || c.mayLackSpace() || !t.parity.claimedStripes[change.before.id] {
+	if len(unfilled) == 0 || c.mayLackSpace() || !t.parity.establishedStripes[change.before.id] {
 		return
 	}
 	if spareCount := after.measureBestStripe(func(stripe *stripeFacts) int { return stripe.countSpares(t.mayRemain) }); spareCount < minWriteSpareCount {

@@ -100,6 +100,24 @@ func (s *Stripe) listMovableMembers() (movable []Document, isComplete bool) {
 	return movable, isComplete
 }
 
+// isAbandoned reports whether a new stripe has lost its encoder. It stays for as long as its rows may return.
+func (s *Stripe) isAbandoned() bool {
+	return !s.IsEstablished && !s.IsRemovable && s.countSpareShards(s.getHealth()) < 0
+}
+
+// listAbandonedMembers returns the members of such stripes as new documents, because their writes have been confirmed or are still waiting.
+func listAbandonedMembers(stripes []Stripe) (documents []NewDocument) {
+	for index := range stripes {
+		if stripe := &stripes[index]; stripe.isAbandoned() {
+			movable, _ := stripe.listMovableMembers()
+			for _, member := range movable {
+				documents = append(documents, NewDocument{Document: member})
+			}
+		}
+	}
+	return documents
+}
+
 // source is a stripe whose members may move to new ones.
 type source struct {
 	*Stripe
@@ -115,7 +133,7 @@ func listSources(stripes []Stripe, compacts bool) (sources []source) {
 		// A stripe stays for as long as one member needs it. Moving only the others would double their parity, and is done only to protect them.
 		isBroken := stripe.IsWrong || stripe.countSpareShards(stripe.getHealth()) < 0
 		isRequired := isBroken || isComplete && (stripe.isPartlyReplaced() || compacts && stripe.HasDeletedMember)
-		if len(movable) > 0 && !stripe.IsRemovable && (isRequired || compacts && isComplete && stripe.IsEstablished && !stripe.IsCompacted && stripe.isWasteful()) {
+		if len(movable) > 0 && !stripe.IsRemovable && !stripe.isAbandoned() && (isRequired || compacts && isComplete && stripe.IsEstablished && !stripe.IsCompacted && stripe.isWasteful()) {
 			sources = append(sources, source{stripe, movable, isRequired})
 		}
 	}

@@ -79,7 +79,7 @@ func PlanWork(group Group) (plan Plan) {
 			merging, others = planMerging(group.Stripes, group.MinMergedCount)
 		}
 		restriping := append(planRestriping(others, group.CompactsStripes), merging...)
-		plan.Jobs, plan.IsRestriping = slices.Concat(plan.Jobs, planNewStripes(group.Documents), restriping), plan.IsRestriping || len(restriping) > 0
+		plan.Jobs, plan.IsRestriping = slices.Concat(plan.Jobs, planNewStripes(append(listAbandonedMembers(group.Stripes), group.Documents...)), restriping), plan.IsRestriping || len(restriping) > 0
 	}
 	slices.SortStableFunc(plan.Jobs, func(left, right Job) int {
 		return cmp.Or(cmp.Compare(left.Kind, right.Kind), compareTrueFirst(left.IsUnbudgeted, right.IsUnbudgeted),

@@ -271,12 +271,20 @@ func (d *deriver) planSearch(started *derivation) (search placement.Search) {
 			}
 		}
 	}
+	// A new stripe protects a member at its commit, unless the encoder holds that member.
+	memberHolders := map[protocol.PeerID]bool{}
+	for _, job := range started.Jobs {
+		for _, member := range job.Documents {
+			memberHolders[member.Holder] = memberHolders[member.Holder] || job.Kind == repairplan.JobProtect
+		}
+	}
 	search.Pool = placement.Pool{
 		Reactor: d.reactor, Table: d.table, Route: d.leader.GetGroupConfig(),
 		Describe: func(record protocol.PeerRecord) (placement.Candidate, bool) {
 			_, isMissing := d.getStripes().FindMissingHolder(record.ID)
 			return placement.Candidate{
 				FailureRank: 1 + slices.Index(d.failedEncoders, record.ID), IsOnlyHolder: isMissing || d.table.Peers.IsStopping(record.ID) || replacedHolders[record.ID], NeedsRelay: record.Reachability.IsOutboundOnly,
+				IsPreviousHolder: memberHolders[record.ID],
 			}, record.GetSupportedFormat() >= protocol.FormatVersioned
 		},
 	}

@@ -30,16 +30,17 @@ func (t *Table) SetPolicy(policy protocol.ParityPolicy) {
 	t.revision++
 }
 
-// mayHaveProtected reports whether s may have been reported as protection. A lost majority may have established a stripe of its generation.
-func (g Guard) mayHaveProtected(s *Stripe) bool {
+// mayBeEstablished includes a stripe of an earlier generation, which a lost majority may have established.
+// Any other stripe is being dispersed, and owes its members only the protectedMargin on which their writes were confirmed.
+func (g Guard) mayBeEstablished(s *Stripe) bool {
 	return s.IsEstablished || protocol.Position(s.Created).GetGeneration() < g.table.ledger.GetApplied().GetGeneration()
 }
 
 // getTargetMargin returns what an entry must leave to the members of s.
 // An archive that is too small for a target still reports it, and so keeps a tolerance of 1.
 func (g Guard) getTargetMargin(s *Stripe) margin {
-	if !g.mayHaveProtected(s) {
-		return readableMargin
+	if !g.mayBeEstablished(s) {
+		return protectedMargin
 	}
 	return margin{max(g.table.policy.TargetTolerance, 1), 1, noLimit, noLimit}
 }
@@ -127,8 +128,10 @@ func (g Guard) isReleasable(row *records.Object, isEvacuation, mayLackMembers bo
 		return true
 	case mayLackMembers:
 		return false
-	case isEvacuation || g.table.policy.TargetTolerance == 0 || !g.mayHaveProtected(s):
+	case isEvacuation || g.table.policy.TargetTolerance == 0:
 		return g.admitsRemoval(s, removed, keepUpTo(readableMargin))
+	case !g.mayBeEstablished(s):
+		return g.admitsRemoval(s, removed, keepUpTo(protectedMargin))
 	default: // A member that is already unprotected would permit the release of every row, which no fill could undo.
 		return g.IsLost(s) || g.admitsRemoval(s, removed, func(margin) margin { return protectedMargin })
 	}

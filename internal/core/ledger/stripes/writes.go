@@ -106,9 +106,7 @@ func (g Guard) getWriteFloor(s *Stripe, slot protocol.Slot, before margin) margi
 	// A row that stands in for the member is all that a fill can provide, so the write then passes although the target may be out of reach.
 	isFilled := (s.AvailableRows &^ s.EncoderRows).HasSlot(slot)
 	switch {
-	case !g.mayHaveProtected(s):
-		return before.limitTo(readableMargin)
-	case g.table.policy.IsFull, isFilled && g.table.policy.TargetTolerance == 0:
+	case !g.mayBeEstablished(s), g.table.policy.IsFull, isFilled && g.table.policy.TargetTolerance == 0:
 		return before.limitTo(protectedMargin)
 	case isFilled:
 		return protectedMargin
