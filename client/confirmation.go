@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"custody/internal/base/concurrency"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
-// A commit makes a version visible with one copy. Every write passes through protectVersions before it reports success.
+// A group commits a version once parity protects it. The exceptions are a chunk, a new name of a BulkWriter, and an archive that has not been finalized
+// or protects nothing. Such a version has one copy at its commit, and passes through protectVersions before the write reports success.
 
 const (
 	// A leader may take longer than the timeout of a write to mark a holder as missing. So a write that
@@ -48,7 +50,7 @@ func newUnconfirmedError(version Version, cause error) error {
 // confirmStore returns the result of a write that was applied. isRetry means that an earlier call has applied it.
 // That call may have stored it again, so a later version is then no proof that another write has replaced it.
 func (c *Client) confirmStore(ctx context.Context, applied *write, isRetry bool, restoreVersion versionRestorer) (Info, error) {
-	if applied.isConfirmed {
+	if applied.isConfirmed || applied.isProtected {
 		return applied.info, nil
 	}
 	version := &committedVersion{info: applied.info, restoreVersion: restoreVersion}
@@ -96,7 +98,7 @@ func (c *Client) awaitVersions(ctx context.Context, versions []*committedVersion
 		size += version.info.Size
 	}
 	// The timeout restarts with each protected version, and larger documents have chunks.
-	waiter.confirmationTimeout = c.options.Timeout + time.Duration(min(size, MaxUnchunkedSize))*parityDurationPerByte
+	waiter.confirmationTimeout = c.options.Timeout + time.Duration(min(size, MaxUnchunkedSize))*timing.ParityDurationPerByte
 	strandedVersions, err := waiter.Wait(ctx)
 	if errors.Is(err, ErrNoParity) {
 		if c.waivedProtection.CompareAndSwap(nil, &err) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"custody/internal/base/concurrency"
+	"custody/internal/core/operation"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -21,11 +24,9 @@ const (
 	maxPollInterval   = 5 * time.Second
 	// maxPolledGroupCount bounds the requests of one wait, each of which may have 100 KB.
 	maxPolledGroupCount = 16
-	// parityDurationPerByte allows for the 11 parity objects of a lone document, each of which crosses an uplink of 8 Mbit/s.
-	parityDurationPerByte = 11 * time.Microsecond
 )
 
-// Causes, for errors.Is, with which a wait for protection fails at once. The documents remain stored.
+// Causes, for errors.Is, with which a wait for protection fails at once.
 var (
 	// ErrUnprotectable means that the archive cannot guarantee the protection of a further document: it has too few peers, is full, is not finalized, or has parity off.
 	ErrUnprotectable = errors.New("the archive cannot guarantee protection by parity")
@@ -51,16 +52,32 @@ func newObstacleError(obstacle protocol.ParityObstacle) error {
 	}
 }
 
-// newStallError takes the last obstacle that a group has reported.
-func newStallError(stallTimeout time.Duration, obstacle protocol.ParityObstacle) error {
+// describeStall takes the last obstacle that a group has reported.
+func describeStall(obstacle protocol.ParityObstacle) string {
 	cause := "too few of the enrolled peers are present: start the absent ones, or add peers"
 	switch obstacle {
-	case protocol.ObstacleNone:
+	case protocol.ObstacleNone, protocol.ObstacleOff, protocol.ObstacleTooFewPeers:
 		cause = "peers are absent, overloaded or failing: retry later"
 	case protocol.ObstacleFormat:
 		cause = "a witness group has not completed the upgrade: upgrade its peers"
 	}
-	return protocol.NewError(CodeOverloaded, "parity has protected no further document for %s, because %s, and see 'custody status'", stallTimeout.Round(time.Second), cause)
+	return cause + ", and see 'custody status'"
+}
+
+func newStallError(stallTimeout time.Duration, obstacle protocol.ParityObstacle) error {
+	return protocol.NewError(CodeOverloaded, "parity has protected no further document for %s, because %s", stallTimeout.Round(time.Second), describeStall(obstacle))
+}
+
+// explainUnprotected adds the cause and the way out to the refusal of a store that has stayed staged.
+func explainUnprotected(err error) error {
+	switch unprotected, isUnprotected := errors.AsType[*operation.UnprotectedError](err); {
+	case !isUnprotected || GetCode(err) == CodeOutcomeUnknown:
+		return err
+	case unprotected.Obstacle == protocol.ObstacleNoSpace:
+		return fmt.Errorf("the document is unchanged: %w", newObstacleError(unprotected.Obstacle))
+	default:
+		return fmt.Errorf("the document is unchanged: %w in time, because %s", err, describeStall(unprotected.Obstacle))
+	}
 }
 
 type obstacleError struct {
@@ -157,7 +174,7 @@ func (w *ProtectionWaiter) Wait(ctx context.Context) (stranded map[ObjectID]Vers
 	case !settings.HasParityFormat: // The witnesses may not know the request.
 		err = newObstacleError(protocol.ObstacleFormat)
 	default:
-		stallTimeout := w.client.options.Timeout + 2*settings.Epoch + time.Duration(w.largestSize)*parityDurationPerByte
+		stallTimeout := w.client.options.Timeout + 2*settings.Epoch + time.Duration(w.largestSize)*timing.ParityDurationPerByte
 		err = w.pollGroups(ctx, groups, cmp.Or(w.confirmationTimeout, stallTimeout))
 	}
 	return w.stranded, addContextError(ctx, err)

@@ -24,10 +24,11 @@ type write struct {
 
 // writeResult is a copy of what an operation.Write reports, for use outside the events.
 type writeResult struct {
-	version    Version
-	err        error
-	isRepeated bool
-	since      *protocol.Position
+	version     Version
+	err         error
+	isRepeated  bool
+	isProtected bool // At the commit.
+	since       *protocol.Position
 }
 
 func (c *Client) newWrite(ctx context.Context, object *sealedObject, options *PutOptions) *write {
@@ -74,7 +75,7 @@ func (c *Client) submitWrite(ctx context.Context, object *sealedObject, options 
 // getResult must run inside an event, or after the last one.
 func (w *write) getResult() writeResult {
 	version, err := w.state.GetResult()
-	return writeResult{version: version, err: err, isRepeated: w.state.IsRepeated(), since: w.state.GetSince()}
+	return writeResult{version: version, err: explainUnprotected(err), isRepeated: w.state.IsRepeated(), isProtected: w.state.IsProtected(), since: w.state.GetSince()}
 }
 
 // waitForResult abandons the write if ctx ends or the client is closed.

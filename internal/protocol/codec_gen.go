@@ -7431,6 +7431,54 @@ func (z GetSalvageReport) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z GetStagedStore) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, uint64(z.Transfer))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GetStagedStore) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Transfer")
+				return
+			}
+			z.Transfer = TransferID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z GetStagedStore) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *GetStripes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -13961,8 +14009,8 @@ func (z OrderKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, uint64(z.Transfer))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
 	for za0001 := range z.Codes {
@@ -13980,6 +14028,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Commit")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsProtected)
 	return
 }
 
@@ -14086,6 +14135,14 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsProtected, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsProtected")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14100,7 +14157,7 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outcome) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Uint8Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.EarlierVersions) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + z.Commit.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Uint8Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.EarlierVersions) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + z.Commit.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -15159,8 +15216,8 @@ func (z *PeerStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PendingTransfer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendUint64(o, uint64(z.Sender))
 	o = msgp.AppendUint64(o, uint64(z.Receiver))
@@ -15201,6 +15258,11 @@ func (z *PendingTransfer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Stripes)))
 	for za0008 := range z.Stripes {
 		o = msgp.AppendUint64(o, uint64(z.Stripes[za0008]))
+	}
+	o = msgp.AppendBool(o, z.RequiresProtection)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.StagedIndexes)))
+	for za0009 := range z.StagedIndexes {
+		o = msgp.AppendInt(o, z.StagedIndexes[za0009])
 	}
 	return
 }
@@ -15442,6 +15504,35 @@ func (z *PendingTransfer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RequiresProtection, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequiresProtection")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0016 uint32
+		zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StagedIndexes")
+			return
+		}
+		if cap(z.StagedIndexes) >= int(zb0016) {
+			z.StagedIndexes = (z.StagedIndexes)[:zb0016]
+		} else {
+			z.StagedIndexes = make([]int, zb0016)
+		}
+		for za0009 := range z.StagedIndexes {
+			z.StagedIndexes[za0009], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StagedIndexes", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15464,7 +15555,7 @@ func (z *PendingTransfer) Msgsize() (s int) {
 	for za0007 := range z.KeptLabels {
 		s += z.KeptLabels[za0007].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Stripes) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Stripes) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.StagedIndexes) * (msgp.IntSize))
 	return
 }
 
@@ -16151,8 +16242,8 @@ func (z *PrepareHandoff) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareStore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Token.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Token")
@@ -16175,6 +16266,7 @@ func (z *PrepareStore) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.Avoid[za0002]))
 	}
 	o = msgp.AppendUint64(o, uint64(z.Receiver))
+	o = msgp.AppendBool(o, z.RequiresProtection)
 	return
 }
 
@@ -16287,6 +16379,14 @@ func (z *PrepareStore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RequiresProtection, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequiresProtection")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16305,15 +16405,15 @@ func (z *PrepareStore) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Avoid) * (msgp.Uint64Size)) + msgp.Uint64Size
+	s += msgp.ArrayHeaderSize + (len(z.Avoid) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.Transfer))
 	o = msgp.AppendUint64(o, uint64(z.Receiver))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Codes)))
@@ -16324,6 +16424,7 @@ func (z *Prepared) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.EarlierVersions {
 		o = msgp.AppendUint64(o, uint64(z.EarlierVersions[za0002]))
 	}
+	o = msgp.AppendBool(o, z.RequiresProtection)
 	return
 }
 
@@ -16410,6 +16511,14 @@ func (z *Prepared) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RequiresProtection, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequiresProtection")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16424,7 +16533,7 @@ func (z *Prepared) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Prepared) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.EarlierVersions) * (msgp.Uint64Size))
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Codes) * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (len(z.EarlierVersions) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 
@@ -21854,6 +21963,136 @@ func (z SpreadLevel) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Stage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Transfer))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Indexes)))
+	for za0001 := range z.Indexes {
+		o = msgp.AppendInt(o, z.Indexes[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Stage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Transfer")
+				return
+			}
+			z.Transfer = TransferID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Indexes")
+			return
+		}
+		if cap(z.Indexes) >= int(zb0003) {
+			z.Indexes = (z.Indexes)[:zb0003]
+		} else {
+			z.Indexes = make([]int, zb0003)
+		}
+		for za0001 := range z.Indexes {
+			z.Indexes[za0001], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Indexes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Stage) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Indexes) * (msgp.IntSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z StagedStore) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint8(o, uint8(z.Obstacle))
+	o = msgp.AppendBool(o, z.MayHaveCommitted)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StagedStore) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Obstacle")
+				return
+			}
+			z.Obstacle = ParityObstacle(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MayHaveCommitted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayHaveCommitted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z StagedStore) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z StartDerivation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -21917,8 +22156,8 @@ func (z StartDerivation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StoreItem) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBytes(o, (z.Object)[:])
 	o = msgp.AppendBytes(o, []byte(z.Name))
 	o = msgp.AppendBytes(o, z.Attributes)
@@ -21934,6 +22173,7 @@ func (z *StoreItem) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0004 := range z.Chunks {
 		o = msgp.AppendUint16(o, uint16(z.Chunks[za0004]))
 	}
+	o = msgp.AppendBool(o, z.IsRepeatable)
 	return
 }
 
@@ -22031,6 +22271,14 @@ func (z *StoreItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRepeatable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRepeatable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -22045,7 +22293,7 @@ func (z *StoreItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StoreItem) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len([]byte(z.Name)) + msgp.BytesPrefixSize + len(z.Attributes) + msgp.Int64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Precondition.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Chunks) * (msgp.Uint16Size))
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len([]byte(z.Name)) + msgp.BytesPrefixSize + len(z.Attributes) + msgp.Int64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Precondition.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.Chunks) * (msgp.Uint16Size)) + msgp.BoolSize
 	return
 }
 

@@ -54,6 +54,8 @@ type StoreItem struct {
 	Key RequestID
 	// Chunks has the sorted indexes that a manifest lists. The commit requires them, and releases the others of its upload.
 	Chunks []ChunkIndex
+	// IsRepeatable lets a new name commit before it is protected. The client then waits for that, and can store the object again.
+	IsRepeatable bool
 }
 
 // PrepareStore opens a transfer from a client. A higher Attempt cancels the
@@ -66,6 +68,8 @@ type PrepareStore struct {
 	Avoid   []PeerID    // Receivers that failed in earlier attempts.
 	// Receiver is set by the leader before it proposes the command.
 	Receiver PeerID
+	// RequiresProtection makes the commit refuse a document that would not survive the loss of any one peer. The leader sets it, from FormatTolerance on.
+	RequiresProtection bool
 }
 
 // Prepared is the reply to PrepareHandoff and PrepareStore.
@@ -75,7 +79,8 @@ type Prepared struct {
 	Codes    []Code // One per requested object. The transfer includes those with CodeOK.
 	// EarlierVersions is empty unless a code is CodeAlreadyApplied. It then has one element
 	// per code, which for that code is the version that the item's key created.
-	EarlierVersions []Version
+	EarlierVersions    []Version
+	RequiresProtection bool // As in PrepareStore.
 }
 
 // VerifiedObject names an object whose digest the receiver computed.
@@ -88,6 +93,7 @@ type VerifiedObject struct {
 // is still pending, and closes the transfer. The caller must have made the
 // copies durable. The reply is Outcome, or CodeSuperseded if the transfer is
 // no longer pending, which does not tell whether an earlier Commit succeeded.
+// It is StagedStore while a store waits for its parity.
 type Commit struct {
 	Transfer TransferID
 	Objects  []VerifiedObject
@@ -110,6 +116,8 @@ type Outcome struct {
 	IsIsolated bool
 	// Commit identifies the command in the leader's reply to a Commit. A ledger never sets it.
 	Commit HistoryPoint
+	// IsProtected means that each document of a store that lacks StoreItem.IsRepeatable had its parity at the commit.
+	IsProtected bool
 }
 
 // Abort closes a pending transfer. It competes with Commit, and the first in the log wins.

@@ -98,7 +98,7 @@ var registrationsByKind, registrationsByType = indexRegistrations(
 	slices.Concat(
 		custodyRegistrations, collectionRegistrations, disputeRegistrations, gatherRegistrations, monitorRegistrations, formatRegistrations,
 		parityRegistrations, uploadRegistrations, readRegistrations, viewRegistrations, directoryRegistrations, peerRegistrations,
-		identityRegistrations, recoveryRegistrations, reachabilityRegistrations, membershipRegistrations,
+		identityRegistrations, recoveryRegistrations, reachabilityRegistrations, membershipRegistrations, stagingRegistrations,
 	))
 
 func indexRegistrations(entries []registration) (map[kind]registration, map[reflect.Type]registration) {

@@ -106,7 +106,7 @@ func authorizeScope(caller Caller, message Message) *Error {
 	}
 	getCopyObject := func(ref CopyRef) ObjectID { return ref.Object }
 	switch request := message.(type) {
-	case *Ping, *GroupRequest, *GetView, *DialBack, *Splice, *FindRetiredPeers, *Abort, *ReportSources:
+	case *Ping, *GroupRequest, *GetView, *DialBack, *Splice, *FindRetiredPeers, *Abort, *ReportSources, *GetStagedStore:
 	case *Locate:
 		checkObject(request.Object)
 	case *ConfirmRead:

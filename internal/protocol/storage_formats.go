@@ -140,6 +140,9 @@ type PendingTransfer struct {
 	// KeptLabels is empty, or has one element per requested object. It is zero unless a version other than the recorded one moves.
 	KeptLabels []Label
 	Stripes    []StripeID // Derivations only; the stripe of each requested object.
+	// RequiresProtection is that of PrepareStore. StagedIndexes has the items that a Stage has named, sorted.
+	RequiresProtection bool
+	StagedIndexes      []int
 }
 
 // RequestOutcome is the retained result of a store or delete.

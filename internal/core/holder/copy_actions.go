@@ -126,7 +126,11 @@ func (r *Reconciler) endPendingTransfer(b *batch) {
 	}
 	// A restart may have interrupted the read-back. The next check finds its result.
 	if len(r.scrubber.selectVerifiedCopies(intact)) == len(intact) {
-		callGroup(r.localPeer, b.group.id, newCommit(b.transfer, intact), commandTimeout, func(*protocol.Outcome, error) {})
+		callGroup(r.localPeer, b.group.id, newCommit(b.transfer, intact), commandTimeout, func(staged *protocol.StagedStore, err error) {
+			if err == nil && r.isEvacuating() && !staged.MayHaveCommitted { // A staged copy cannot be handed off.
+				r.abortTransfer(b.group.id, b.transfer, func() {})
+			}
+		})
 	}
 }
 

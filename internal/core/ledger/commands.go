@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/statemachine"
 	"custody/internal/protocol"
 )
@@ -22,12 +23,16 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 	l.entryTime = entry.Time
 	l.records.ReleaseRecentHistories()
 	l.timeline.RecordCommand(l.applied, entry.Proposal)
+	defer removeEndedVersions(l)
 	defer l.uploads.FinishEntry(l.uploads.CountReleased())
 	switch command := entry.Command.Message.(type) {
 	case *protocol.PrepareHandoff:
 		return l.prepareHandoff(entry, command)
 	case *protocol.PrepareStore:
 		return l.prepareStore(entry, command)
+	case *protocol.Stage:
+		stripes.GetStaging(l.stripes).StageItems(command)
+		return &protocol.Done{}
 	case *protocol.PrepareDerivation:
 		return l.prepareDerivation(entry, command)
 	case *protocol.RemoveParity:
@@ -103,7 +108,7 @@ func (l *Ledger) Apply(index uint64, entry *protocol.LogEntry) protocol.Message 
 // findConflictTest returns nil if command can change neither the location of a document nor the refusal to read one. A quorum read does not wait for such a command.
 func (l *Ledger) findConflictTest(command protocol.Message) statemachine.ConflictTest {
 	switch command := command.(type) {
-	case *protocol.PrepareHandoff, *protocol.PrepareStore, *protocol.Abort, *protocol.ConfirmWipes, *protocol.SetMonitors, *protocol.OpenUpload:
+	case *protocol.PrepareHandoff, *protocol.PrepareStore, *protocol.Stage, *protocol.Abort, *protocol.ConfirmWipes, *protocol.SetMonitors, *protocol.OpenUpload:
 		return nil
 	case *protocol.PrepareDerivation, *protocol.RemoveParity, *protocol.ReleaseParity, *protocol.MarkHolders, *protocol.ClearFormerHolder:
 		return nil

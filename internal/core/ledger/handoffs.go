@@ -95,7 +95,7 @@ func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Comm
 		return protocol.NewError(protocol.CodeDenied, "peer %s is not the receiver of transfer %d", entry.Caller.ID, pending.ID)
 	}
 	l.transfers.CloseTransfer(pending)
-	outcome := &protocol.Outcome{Transfer: pending.ID, Codes: pending.Codes, EarlierVersions: pending.EarlierVersions}
+	outcome := &protocol.Outcome{Transfer: pending.ID, Codes: pending.Codes, EarlierVersions: pending.EarlierVersions, IsProtected: pending.RequiresProtection}
 	for _, index := range pending.ListUnverifiedIndexes(command) {
 		outcome.Codes[index] = protocol.CodeCorrupt
 	}
@@ -106,6 +106,7 @@ func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Comm
 		return outcome
 	}
 	if pending.IsStore() {
+		refuseUnprotectedItems(l, pending)
 		refuseBlockedOverwrites(l, pending)
 	}
 	for index, code := range outcome.Codes {

@@ -6,6 +6,7 @@ import (
 
 	"custody/internal/core/ledger/outcomes"
 	"custody/internal/core/ledger/records"
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/ledger/transfers"
 	"custody/internal/protocol"
 )
@@ -83,13 +84,14 @@ func findEarlierVersions(keys *outcomes.Window, command *protocol.PrepareStore, 
 }
 
 // restrictItems returns the items of a store with the preconditions that role imposes. No item of a depositor can
-// replace a record. The pending transfer retains the result, so the commit checks it again.
+// replace a record, not even a lost one of its own. The pending transfer retains the result, so the commit checks it again.
 func restrictItems(role protocol.Role, items []protocol.StoreItem) []protocol.StoreItem {
 	if role != protocol.RoleDepositor {
 		return items
 	}
 	absence, restricted := protocol.Precondition{Condition: protocol.ConditionVersion}, slices.Clone(items)
 	for index := range restricted {
+		restricted[index].IsRepeatable = false
 		if precondition := &restricted[index].Precondition; *precondition != absence {
 			precondition.Condition = protocol.ConditionDeposit
 		}
@@ -164,6 +166,7 @@ func (l *Ledger) commitStoreItem(pending *transfers.Transfer, index int, commit 
 	}
 	l.records.SetDetails(target, item.Name, item.Attributes)
 	l.beginEpoch(target, label, commit)
+	stripes.GetStaging(l.stripes).CommitVersion(pending, index, target)
 	l.uploads.UpdateUpload(item)
 	if item.Key != (protocol.RequestID{}) {
 		l.keys.RecordOutcome(item.Key, l.applied, &protocol.Outcome{Transfer: pending.ID})

@@ -61,6 +61,7 @@ var (
 	uploadFixture         = fixture{"testdata/v1/upload_record", "testdata/v1/upload_ledger", listUploadCommands()}
 	trimFixture           = fixture{"testdata/v1/trim_record", "testdata/v1/trim_ledger", listTrimCommands()}
 	policyFixture         = fixture{"testdata/v1/policy_record", "testdata/v1/policy_ledger", listPolicyCommands()}
+	stagingFixture        = fixture{"testdata/v1/staging_record", "testdata/v1/staging_ledger", listStagingCommands()}
 	fixtureCollectionName = protocol.SealedName{}.AppendSegment([]byte("name"))
 	collectionFixture     = fixture{"testdata/v1/collection_record", "testdata/v1/collection_ledger", []protocol.Command{
 		&protocol.RaiseFormat{Version: protocol.FormatVersioned},
@@ -135,6 +136,19 @@ func listParityCommands() []protocol.Command {
 func listPolicyCommands() []protocol.Command {
 	return append(listParityCommands()[:6:6],
 		&protocol.RaiseFormat{Version: protocol.FormatTolerance}, &protocol.SetParityPolicy{Policy: protocol.ParityPolicy{TargetTolerance: 2, IsFull: true}})
+}
+
+// listStagingCommands leaves one staged version in a stripe that is being encoded.
+func listStagingCommands() []protocol.Command {
+	document, store := protocol.ObjectID{1}, getFixtureTransfer(2)
+	token := protocol.WriteToken{Request: protocol.RequestID{1}, Since: protocol.NewPosition(1, BootstrapIndex)}
+	columns := []protocol.ColumnPlan{{Object: document, Version: protocol.Version(store), Key: protocol.MemberKey{1}}}
+	return []protocol.Command{
+		&protocol.RaiseFormat{Version: protocol.FormatTolerance}, &protocol.RecordProgress{OpensGroup: true},
+		&protocol.PrepareStore{Token: token, Items: []protocol.StoreItem{{Object: document, Name: []byte("name"), Size: 5}}, Receiver: 2, RequiresProtection: true},
+		&protocol.Stage{Transfer: store, Indexes: []int{0}},
+		&protocol.PrepareDerivation{Encoder: 1, GroupCount: 1, Stripes: []protocol.StripePlan{{ID: 7, Columns: columns, ParitySlots: 0b1111_1111_1110}}},
+	}
 }
 
 // listUploadCommands publishes one of the two chunks of upload 1, ends upload 2, and leaves upload 3 idle.
@@ -247,6 +261,12 @@ func TestRecordOfRaiseReplaysToItsSnapshot(t *testing.T) {
 	}
 }
 
+func TestRecordOfStagingReplaysToItsSnapshot(t *testing.T) {
+	if stripe := stagingFixture.replayRecord(t).GetStripes().FindStripe(7); stripe == nil || stripe.StagedSlots != 1 {
+		t.Errorf("the snapshot has the stripe %+v, expected one with a staged version in slot 0", stripe)
+	}
+}
+
 func TestRecordOfDisputesReplaysToItsSnapshot(t *testing.T) {
 	if holders := disputeFixture.replayRecord(t).GetDisputes().ListHolders(); !slices.Equal(holders, []protocol.PeerID{2}) {
 		t.Errorf("the snapshot has disputes of the peers %v, expected only 2", holders)
@@ -310,7 +330,7 @@ func TestFixtureHasEveryCommand(t *testing.T) {
 	isCovered := map[string]bool{}
 	for _, command := range slices.Concat(openFixture.commands, closedFixture.commands, mergeFixture.commands, keptFixture.commands, raiseFixture.commands,
 		forkFixture.commands, disputeFixture.commands, monitorFixture.commands, parityFixture.commands, uploadFixture.commands, collectionFixture.commands,
-		trimFixture.commands, policyFixture.commands) {
+		trimFixture.commands, policyFixture.commands, stagingFixture.commands) {
 		isCovered[protocol.GetMessageName(command)] = true
 	}
 	for _, message := range protocol.CreateEmptyMessages() {

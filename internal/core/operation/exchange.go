@@ -33,6 +33,9 @@ type monitor struct {
 	timer        *reactor.Timer
 	// onBlocked is optional. It runs whenever the peer answers a ping although the exchange makes no progress.
 	onBlocked func()
+	// stallErr, unless nil, is the known cause of the lack of progress. extension is the part of stallTimeout that was added for it.
+	stallErr  error
+	extension time.Duration
 
 	byteCount                        int64
 	startedAt, checkedAt, progressAt reactor.Instant
@@ -68,7 +71,7 @@ func (m *monitor) checkProgress() {
 		delay = min(delay, remaining)
 		m.probePeer()
 	} else {
-		m.cancelExchange(protocol.NewError(protocol.CodeUnreachable, "peer %s made no progress for %s", m.ping.peer, m.stallTimeout.Round(time.Millisecond)))
+		m.cancelStalledExchange(protocol.NewError(protocol.CodeUnreachable, "peer %s made no progress for %s", m.ping.peer, m.stallTimeout.Round(time.Millisecond)))
 		return
 	}
 	m.checkedAt = now
@@ -91,6 +94,14 @@ func (m *monitor) probePeer() {
 			m.onBlocked()
 		}
 	})
+}
+
+func (m *monitor) extendTimeout(extension time.Duration) {
+	m.stallTimeout, m.extension = m.stallTimeout+extension, m.extension+extension
+}
+
+func (m *monitor) cancelStalledExchange(defaultCause error) {
+	m.cancelExchange(cmp.Or(m.stallErr, defaultCause))
 }
 
 func (m *monitor) cancelExchange(cause error) {

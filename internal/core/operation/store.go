@@ -2,6 +2,7 @@ package operation
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"slices"
 	"time"
@@ -56,6 +57,7 @@ type store struct {
 	endHandlers        []func()
 	isRunning          bool
 	hasMetHungReceiver bool
+	hasBeenStaged      bool            // The first wait for parity extends the deadline.
 	hasCompletedStream bool            // The first one extends the deadline, so that a superseded write of any size is repeated once.
 	declinedDuration   time.Duration   // Of the run's declined streams. It extends the deadline, but permits no further decline.
 	startedAt          reactor.Instant // Of the run.
@@ -220,7 +222,7 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 		Group: s.group, Transfer: prepared.Transfer, Purpose: protocol.PurposeStore, Labels: make([]protocol.Label, 0, len(s.writes)),
 		Leader: s.client.router.GetLeader(s.group), MayDecline: s.retrier.getRemaining()-s.declinedDuration > minDeclineTime,
 	}
-	bodies := make([]io.WriterTo, 0, len(s.writes))
+	bodies, watch := make([]io.WriterTo, 0, len(s.writes)), &stagingWatch{store: s, transfer: prepared.Transfer}
 	for index, w := range s.writes {
 		if prepared.Codes[index] != protocol.CodeOK {
 			continue
@@ -228,7 +230,7 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 		if w.isRunning() {
 			w.doubtingStore, w.labelIndex, w.since, w.needsRenewal = s, len(bodies), new(s.command.Token.Since), true
 		}
-		bodies = append(bodies, w.body)
+		bodies, watch.size = append(bodies, w.body), watch.size+w.item.Size
 		header.Labels = append(header.Labels, protocol.Label{
 			Object: w.item.Object, Transfer: prepared.Transfer, Version: protocol.Version(prepared.Transfer), Size: w.item.Size, Digest: w.item.Digest,
 		})
@@ -244,6 +246,9 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 			// A receiver that declines after measuring its uplink must not use up the store's timeout.
 			progressDuration = s.client.reactor.GetNow() - startedAt
 			s.declinedDuration += progressDuration
+		}
+		if protocol.GetCode(err) == protocol.CodeSuperseded { // The leader aborts a store that waits too long for its parity.
+			err = cmp.Or(m.stallErr, err)
 		}
 		if err != nil {
 			s.handleStreamFailure(prepared.Receiver, cmp.Or(stallErr, err), progressDuration)
@@ -263,7 +268,12 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 	})
 	s.hasStartedLate = s.retrier.getRemaining() < min(probeTimeouts.Min, s.client.writeTimeout/2)
 	m = s.client.startMonitor(prepared.Receiver, s.upload, s.failureCount, s.retrier.getRemaining())
-	m.onBlocked = func() { s.leaveHungReceiver(m) }
+	watch.monitor, m.onBlocked = m, func() {
+		if prepared.RequiresProtection {
+			watch.askLeader()
+		}
+		s.leaveHungReceiver(m)
+	}
 }
 
 func (s *store) handleOutcome(receiver protocol.PeerID, outcome *protocol.Outcome) {
@@ -287,9 +297,9 @@ func (s *store) handleOutcome(receiver protocol.PeerID, outcome *protocol.Outcom
 // in a store, because a second such receiver suggests that all disks are slow, and then waiting is faster.
 func (s *store) leaveHungReceiver(m *monitor) {
 	r := s.client.reactor
-	if idle := r.GetNow() - m.progressAt; !s.hasMetHungReceiver && idle > r.ScaleTimeout(hungReceiverTimeout)+m.getProgressDuration() {
+	if idle := r.GetNow() - m.progressAt; !s.hasMetHungReceiver && idle > r.ScaleTimeout(hungReceiverTimeout)+m.getProgressDuration()+m.extension {
 		s.hasMetHungReceiver = true
-		m.cancelExchange(protocol.NewError(protocol.CodeUnreachable, "peer %s stored nothing for %s", m.ping.peer, idle.Round(time.Second)))
+		m.cancelStalledExchange(protocol.NewError(protocol.CodeUnreachable, "peer %s stored nothing for %s", m.ping.peer, idle.Round(time.Second)))
 	}
 }
 
@@ -297,7 +307,8 @@ func (s *store) handleStreamFailure(receiver protocol.PeerID, cause error, progr
 	for _, w := range s.writes {
 		w.withholdObject()
 	}
-	if protocol.GetCode(cause) == protocol.CodeOverloaded && s.client.reactor.GetNow()-s.startedAt < maxBusyTimeoutCount*s.client.writeTimeout {
+	_, isUnprotected := errors.AsType[*UnprotectedError](cause)
+	if protocol.GetCode(cause) == protocol.CodeOverloaded && !isUnprotected && s.client.reactor.GetNow()-s.startedAt < maxBusyTimeoutCount*s.client.writeTimeout {
 		s.restartTimeout()
 	} else if s.failureCount++; s.failureCount <= maxExtensionCount {
 		s.retrier.deadline += progressDuration
@@ -319,6 +330,9 @@ func (s *store) handleStreamFailure(receiver protocol.PeerID, cause error, progr
 	isCutShort := s.hasStartedLate && s.retrier.isExpired() && protocol.GetCode(cause) == protocol.CodeUnreachable
 	if isCutShort || s.retrier.getRemaining() < -s.getResolutionTimeout() {
 		s.streamErr = ClassifyError(protocol.CodeUnreachable, cause, "the store made no progress for its timeout of %s", s.client.writeTimeout)
+	}
+	if isUnprotected {
+		s.streamErr = cause
 	}
 	s.recordFailure(s.streamErr)
 	s.scheduleRetry()

@@ -28,7 +28,11 @@ func getSizeBucket(size int64) uint64 {
 //
 // A stripe is as long as its largest member, so each document joins the longest stripe that has space for it. Among equal sizes
 // the classes take turns, and each yields one batch after another, so that consecutive stripes are read from the same few holders.
-func packDocuments(documents []Document, kind JobKind) (jobs []Job) {
+func packDocuments(documents []Document, kind JobKind) []Job {
+	return packStripes(documents, kind, protocol.MaxColumnCount)
+}
+
+func packStripes(documents []Document, kind JobKind, maxMemberCount int) (jobs []Job) {
 	slices.SortFunc(documents, func(left, right Document) int {
 		return cmp.Or(cmp.Compare(getSizeBucket(right.Size), getSizeBucket(left.Size)), cmp.Compare(left.Copy.Transfer, right.Copy.Transfer),
 			slices.Compare(left.Copy.Object[:], right.Copy.Object[:]))
@@ -44,7 +48,7 @@ func packDocuments(documents []Document, kind JobKind) (jobs []Job) {
 		}
 		for _, document := range interleaveClasses(classes[:], turnCount) {
 			index := firstOpenIndexes[document.getSlot()]
-			for index < len(jobs) && len(jobs[index].Documents) == protocol.MaxColumnCount {
+			for index < len(jobs) && len(jobs[index].Documents) == maxMemberCount {
 				index++
 			}
 			if index == len(jobs) {
@@ -69,16 +73,20 @@ func interleaveClasses(classes [][]Document, turnCount int) (documents []Documen
 
 func planNewStripes(documents []NewDocument) []Job {
 	var jobs []Job
+	var staged []Document
 	pool, isRecent := make([]Document, 0, len(documents)), map[protocol.ObjectID]bool{}
 	for _, document := range documents {
 		isRecent[document.Copy.Object] = !document.IsBacklog
-		if document.IsVolatile {
+		switch {
+		case document.IsStaged:
+			staged = append(staged, document.Document)
+		case document.IsVolatile:
 			jobs = append(jobs, packDocuments([]Document{document.Document}, JobProtect)...)
-		} else {
+		default:
 			pool = append(pool, document.Document)
 		}
 	}
-	jobs = append(packDocuments(pool, JobProtect), jobs...)
+	jobs = slices.Concat(packStripes(staged, JobProtect, protocol.MaxStagedMemberCount), packDocuments(pool, JobProtect), jobs)
 	for index := range jobs {
 		jobs[index].IsUnbudgeted = slices.ContainsFunc(jobs[index].Documents, func(member Document) bool { return isRecent[member.Copy.Object] })
 	}

@@ -22,6 +22,8 @@ type NewDocument struct {
 	IsBacklog bool
 	// IsVolatile gives the document a stripe of its own, because a write during the encoding drops a stripe for all its members.
 	IsVolatile bool
+	// IsStaged means that its store may still abort, so it shares a stripe only with a few others of that kind.
+	IsStaged bool
 }
 
 // Group is the input of PlanWork.

@@ -40,5 +40,8 @@ const (
 	_ = uint64(protocol.GracePeriod - 3*(GroupRequestTimeout+4*ElectionTimeout))
 )
 
+// ParityDurationPerByte is what a wait for protection allows for each byte of a document, which must cross an uplink of 1 Mbit/s to its encoder.
+const ParityDurationPerByte = 11 * time.Microsecond
+
 // TransferReportInterval is the pause between a receiver's reports to the group that a transfer is still arriving.
 const TransferReportInterval = 4 * time.Second

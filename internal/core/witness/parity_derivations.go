@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/placement"
 	"custody/internal/core/reactor"
 	"custody/internal/core/repairplan"
@@ -33,6 +34,11 @@ const (
 type jobKey struct {
 	stripe   protocol.StripeID
 	document protocol.ObjectID
+	version  protocol.Version // A name can have a recorded version and several staged ones.
+}
+
+func newDocumentKey(member protocol.CopyRef) jobKey {
+	return jobKey{document: member.Object, version: member.Version}
 }
 
 func listJobKeys(job repairplan.Job) (keys []jobKey) {
@@ -40,7 +46,7 @@ func listJobKeys(job repairplan.Job) (keys []jobKey) {
 		return []jobKey{{stripe: job.Stripe}}
 	}
 	for _, member := range job.Documents {
-		keys = append(keys, jobKey{document: member.Copy.Object})
+		keys = append(keys, newDocumentKey(member.Copy))
 	}
 	return keys
 }
@@ -383,13 +389,14 @@ func isLongMember(job repairplan.Job, index int) bool {
 	return !slices.ContainsFunc(job.Documents, func(other repairplan.Document) bool { return other.Size > 2*job.Documents[index].Size })
 }
 
-// recordWrittenMembers reports whether a delete or overwrite has ended a member of a new stripe, which drops that stripe before its commit.
+// recordWrittenMembers reports whether a delete, an overwrite or an abort has ended a member of a new stripe, which drops that stripe before its commit.
 func (d *deriver) recordWrittenMembers(job repairplan.Job) (hasWritten bool) {
 	if job.Stripe != 0 {
 		return false
 	}
 	for _, member := range job.Documents {
-		if current := d.leader.GetLedger().GetRecords().FindObject(member.Copy.Object); current == nil || current.Label.Version != member.Copy.Version {
+		_, isStaged := stripes.GetStaging(d.getStripes()).FindVersion(member.Copy.Object, member.Copy.Version)
+		if current := d.leader.GetLedger().GetRecords().FindObject(member.Copy.Object); !isStaged && (current == nil || current.Label.Version != member.Copy.Version) {
 			d.writtenAt[member.Copy.Object], hasWritten = d.reactor.GetNow(), true
 		}
 	}

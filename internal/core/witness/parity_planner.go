@@ -229,7 +229,7 @@ func (p *parityPlanner) planWork() {
 	p.plannedRevision, p.plannedAt, p.plannedCount = table.GetRevision(), now, table.GetStripeCount()+table.GetUnstripedCount()
 	p.mayCreateStripes = group.MayCreateStripes
 	if group.MayCreateStripes {
-		group.Documents = p.listNewDocuments()
+		group.Documents = append(p.listNewDocuments(), p.listStagedDocuments()...)
 	}
 	plan := repairplan.PlanWork(group)
 	if p.isCompacting && !plan.IsRestriping {
@@ -276,7 +276,7 @@ func (p *parityPlanner) describeStripe(stripe *stripes.Stripe) repairplan.Stripe
 	described := repairplan.Stripe{
 		ID: stripe.ID, Length: stripe.Length, ColumnCount: stripe.ColumnSlots.CountSlots(), UsedSlots: stripe.UsedSlots,
 		IsEstablished: stripe.IsEstablished, HasDeletedMember: stripe.FirstDeleteAt != 0, IsWeak: table.GetGuard().IsWeak(stripe), IsWrong: p.wrong[stripe.ID],
-		IsDeferred: table.HasDerivation(stripe) || p.deriver.isDeferred(jobKey{stripe: stripe.ID}),
+		IsDeferred: stripe.StagedSlots != 0 || table.HasDerivation(stripe) || p.deriver.isDeferred(jobKey{stripe: stripe.ID}),
 	}
 	isReplaced := true
 	for shard := range table.IterateShards(stripe) {
@@ -288,7 +288,7 @@ func (p *parityPlanner) describeStripe(stripe *stripes.Stripe) repairplan.Stripe
 			}
 			continue
 		}
-		member := repairplan.Member{Document: p.describeDocument(shard), State: state, IsPinned: shard.Handoff != 0, IsDeferred: p.deriver.isDeferred(jobKey{document: id})}
+		member := repairplan.Member{Document: p.describeDocument(shard), State: state, IsPinned: shard.Handoff != 0, IsDeferred: p.deriver.isDeferred(newDocumentKey(shard.Label.GetRef()))}
 		if state == repairplan.ShardLost && p.mayOfferCopies(member.Holder) {
 			member.IsPinned, p.isPlanPending = true, true // The answer of that peer does not change the stripes.
 		}
@@ -315,7 +315,11 @@ func (p *parityPlanner) mayOfferCopies(holder protocol.PeerID) bool {
 }
 
 func (p *parityPlanner) describeDocument(source *records.Object) repairplan.Document {
-	return repairplan.Document{Copy: source.Label.GetRef(), Size: source.Label.Size, Holder: p.leader.GetLedger().GetRecords().GetHolder(source)}
+	return p.describeCopy(source.Label, p.leader.GetLedger().GetRecords().GetHolder(source))
+}
+
+func (p *parityPlanner) describeCopy(label protocol.Label, holder protocol.PeerID) repairplan.Document {
+	return repairplan.Document{Copy: label.GetRef(), Size: label.Size, Holder: holder}
 }
 
 // listNewDocuments holds documents back while stores keep arriving, for at most half an epoch, so that their stripes fill with similar sizes.
@@ -340,7 +344,7 @@ func (p *parityPlanner) listNewDocuments() (listed []repairplan.NewDocument) {
 			expedited[id] = source.Label.Version
 		}
 		isBacklog := version <= p.backlogEnd && !isExpedited
-		if counts[isBacklog] >= maxPlannedDocumentCount && !isExpedited || table.GetAvailability(source) != stripes.Available || p.deriver.isDeferred(jobKey{document: id}) {
+		if counts[isBacklog] >= maxPlannedDocumentCount && !isExpedited || table.GetAvailability(source) != stripes.Available || p.deriver.isDeferred(newDocumentKey(source.Label.GetRef())) {
 			continue
 		}
 		switch document := p.describeDocument(source); {

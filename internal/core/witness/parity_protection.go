@@ -8,6 +8,7 @@ import (
 	"custody/internal/core/ledger/records"
 	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/reactor"
+	"custody/internal/core/repairplan"
 	"custody/internal/protocol"
 )
 
@@ -56,7 +57,7 @@ func (c leaderContext) discountAbsentShards(record *protocol.Record) {
 }
 
 // getObstacle takes the unstriped documents that the caller asks about.
-func (p *parityPlanner) getObstacle(unstriped iter.Seq[*records.Object]) protocol.ParityObstacle {
+func (p *parityPlanner) getObstacle(unstriped iter.Seq[protocol.CopyRef]) protocol.ParityObstacle {
 	switch {
 	case p.table.Orders.GetSettings().IsParityOff:
 		return protocol.ObstacleOff
@@ -73,10 +74,10 @@ func (p *parityPlanner) getObstacle(unstriped iter.Seq[*records.Object]) protoco
 	}
 }
 
-func (p *parityPlanner) lacksSpace(unstriped iter.Seq[*records.Object]) bool {
+func (p *parityPlanner) lacksSpace(unstriped iter.Seq[protocol.CopyRef]) bool {
 	isOutOfSpace := p.deriver.isOutOfSpace()
 	for document := range unstriped {
-		if isOutOfSpace || p.deriver.deferrals[jobKey{document: document.Label.Object}].isOutOfSpace() {
+		if isOutOfSpace || p.deriver.deferrals[newDocumentKey(document)].isOutOfSpace() {
 			return true
 		}
 	}
@@ -85,7 +86,9 @@ func (p *parityPlanner) lacksSpace(unstriped iter.Seq[*records.Object]) bool {
 
 // completeStatus adds what only the planner knows.
 func (p *parityPlanner) completeStatus(status *protocol.GroupStatus) *protocol.GroupStatus {
-	status.Parity.Obstacle = p.getObstacle(p.getStripes().IterateUnstriped())
+	status.Parity.Obstacle = p.getObstacle(func(yield func(protocol.CopyRef) bool) {
+		p.getStripes().IterateUnstriped()(func(document *records.Object) bool { return yield(document.Label.GetRef()) })
+	})
 	for _, stripe := range p.listStripes(func(*stripes.Stripe) bool { return false }) {
 		if stripe.IsDegraded() {
 			status.Parity.DegradedStripeCount++
@@ -100,7 +103,7 @@ func (p *parityPlanner) awaitProtection(query *protocol.AwaitProtection) protoco
 		return protocol.NewError(protocol.CodeInvalid, "the request names %d versions, expected at most %d", len(query.Versions), protocol.MaxCopyRefCount)
 	}
 	reply := &protocol.Protection{States: make([]protocol.ProtectionState, len(query.Versions))}
-	var unstriped []*records.Object
+	var unstriped []protocol.CopyRef
 	for index, ref := range query.Versions {
 		if _, err := p.leader.GetLedger().GetRecord(ref.Object); err != nil && err.Code != protocol.CodeNotFound {
 			return err
@@ -109,18 +112,38 @@ func (p *parityPlanner) awaitProtection(query *protocol.AwaitProtection) protoco
 		reply.States[index], pending = p.getProtection(ref)
 		for _, document := range pending {
 			if document.Stripe == 0 {
-				unstriped = append(unstriped, document)
+				unstriped = append(unstriped, document.Label.GetRef())
+				p.expediteDocument(document)
 			}
 		}
 	}
 	reply.Obstacle = p.getObstacle(slices.Values(unstriped))
-	for _, document := range unstriped {
-		if label := document.Label; p.expedited[label.Object] != label.Version && p.runsParity() && p.hasEnoughHolders() {
-			p.expedited[label.Object] = label.Version
-			p.expeditePlan()
+	return reply
+}
+
+// expediteDocument makes a document that is in no stripe due.
+func (p *parityPlanner) expediteDocument(document *records.Object) {
+	if label := document.Label; document.Stripe == 0 && p.expedited[label.Object] != label.Version && p.runsParity() && p.hasEnoughHolders() {
+		p.expedited[label.Object] = label.Version
+		p.expeditePlan()
+	}
+}
+
+// expediteStagedVersions plans at once if a staged version may join a stripe that the last plan could not foresee.
+func (p *parityPlanner) expediteStagedVersions() {
+	if p.plannedRevision != p.getStripes().GetRevision() && p.runsParity() && p.hasEnoughHolders() && len(p.listStagedDocuments()) > 0 {
+		p.expeditePlan()
+	}
+}
+
+// listStagedDocuments holds no version back, because a client waits for each.
+func (p *parityPlanner) listStagedDocuments() (listed []repairplan.NewDocument) {
+	for version := range stripes.GetStaging(p.getStripes()).IterateUnstriped() {
+		if label := version.GetLabel(); len(listed) < maxPlannedDocumentCount && !p.deriver.isDeferred(newDocumentKey(label.GetRef())) {
+			listed = append(listed, repairplan.NewDocument{Document: p.describeCopy(label, version.GetHolder()), IsStaged: true})
 		}
 	}
-	return reply
+	return listed
 }
 
 // getProtection returns the worst state among a version and its chunks, and those of them that are pending.

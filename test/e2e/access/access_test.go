@@ -112,9 +112,10 @@ var accessRules = map[string]accessRule{
 	"ReportSources":     {roles: allRoles, path: groupPath},
 	"GetStripes":        {roles: readerRoles, path: groupPath},
 	"AwaitProtection":   {roles: storeRoles, path: groupPath},
+	"GetStagedStore":    {roles: storeRoles, path: groupPath},
 
 	"PrepareDerivation": {}, "RemoveParity": {}, "MarkHolders": {}, "Derivation": {}, "ColumnHeader": {}, "ColumnGrants": {}, "ObjectStripes": {}, "Protection": {},
-	"SetParityPolicy": {}, "HandoffRefusal": {},
+	"SetParityPolicy": {}, "HandoffRefusal": {}, "Stage": {}, "StagedStore": {},
 
 	"OpenUpload":            {roles: storeRoles, path: groupPath},
 	"EndUpload":             {roles: storeRoles, path: groupPath},

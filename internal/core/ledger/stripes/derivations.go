@@ -108,13 +108,13 @@ func (t *Table) PrepareDerivation(opened *transfers.Transfer, group protocol.Gro
 	return prepared
 }
 
-// acceptsMembers requires the recorded versions, available copies, and no other stripe that is being created for them.
+// acceptsMembers requires the recorded or staged versions, available copies, and no other stripe that is being created for them.
 func (t *Table) acceptsMembers(plan *protocol.StripePlan) bool {
 	if isCutPlan(plan) && t.GetGuard().usesFormat1() {
 		return false
 	}
 	for _, planned := range plan.Columns {
-		if planned.Version == 0 {
+		if _, isStaged := GetStaging(t).findUnstriped(planned); isStaged || planned.Version == 0 {
 			continue
 		}
 		document := t.records.FindObject(planned.Object)
@@ -150,13 +150,21 @@ func (t *Table) createStripe(plan *protocol.StripePlan, transfer protocol.Transf
 			s.getColumn(planned.Slot).key = planned.Key
 			continue
 		}
-		document := t.records.FindObject(planned.Object)
-		t.addMember(s, document, planned.Key)
-		_, rowLength := protocol.GetRowRange(0, document.Label.Size, pieceCount)
+		var size int64
+		if version, isStaged := GetStaging(t).findUnstriped(planned); isStaged {
+			GetStaging(t).addColumn(s, version, planned.Key)
+			size = version.GetLabel().Size
+		} else {
+			document := t.records.FindObject(planned.Object)
+			t.addMember(s, document, planned.Key)
+			size = document.Label.Size
+		}
+		_, rowLength := protocol.GetRowRange(0, size, pieceCount)
 		s.Length = max(s.Length, rowLength)
 	}
 	t.updateHealth(s)
-	s.UsedSlots, s.FilledSlots = s.Members|plan.ParitySlots, s.Members
+	s.FilledSlots = s.Members | s.StagedSlots
+	s.UsedSlots = s.FilledSlots | plan.ParitySlots
 	return s
 }
 
@@ -209,7 +217,7 @@ func (t *Table) CommitDerivation(closed *transfers.Transfer, command *protocol.C
 // countSources returns the number of columns and rows that a derivation reads. The encoder of a new stripe generates the fillers itself.
 func (s *Stripe) countSources() int {
 	if !s.IsEncoded {
-		return s.Members.CountSlots() * s.GetPieceCount()
+		return (s.Members | s.StagedSlots).CountSlots() * s.GetPieceCount()
 	}
 	return s.ColumnSlots.CountSlots()
 }
@@ -220,7 +228,7 @@ func (t *Table) finishEncoding(s *Stripe) {
 		return
 	}
 	s.IsEncoded = true
-	for slot := range (s.ColumnSlots &^ s.Members).IterateSlots() {
+	for slot := range (s.ColumnSlots &^ s.Members &^ s.StagedSlots).IterateSlots() {
 		if s.CutSlots == 0 { // The further pieces have no keys, and an erasure makes each witness rewrite its log.
 			t.eraseColumn(s.getColumn(slot))
 		}

@@ -26,6 +26,15 @@ func (t *Table) buildLayout(s *Stripe, revealsKey func(*records.Object) bool) pr
 	return layout
 }
 
+// listShards returns the staged versions of a stripe with their keys, for its encoder.
+func (g Staging) listShards(s *Stripe) (shards []protocol.ShardLocation) {
+	for slot := range s.StagedSlots.IterateSlots() {
+		version, _ := g.findColumn(s, slot)
+		shards = append(shards, protocol.ShardLocation{Label: version.GetLabel(), Holder: version.GetHolder(), Key: s.getColumn(slot).key})
+	}
+	return shards
+}
+
 // ListLayouts returns the encoded stripes of a recorded document, the newest first, with only that document's keys.
 func (t *Table) ListLayouts(id protocol.ObjectID) (layouts []protocol.StripeLayout) {
 	document := t.records.FindObject(id)
@@ -50,6 +59,7 @@ func (t *Table) ListJobs(encoder protocol.PeerID, id protocol.TransferID) (jobs 
 		s := t.FindStripe(stripe)
 		if len(jobs) == 0 || jobs[len(jobs)-1].Stripe.ID != stripe {
 			layout := t.buildLayout(s, func(*records.Object) bool { return true })
+			layout.Shards = append(GetStaging(t).listShards(s), layout.Shards...)
 			layout.Fillers = slices.DeleteFunc(t.listColumns(s), func(planned protocol.ColumnPlan) bool { return planned.Version != 0 })
 			jobs = append(jobs, protocol.DerivationJob{Stripe: layout})
 		}
@@ -76,7 +86,7 @@ func (t *Table) GrantColumns(holder protocol.PeerID, query *protocol.ConfirmColu
 		case isEncoder && t.derivations[s.ID] != query.Transfer, !hasMemberInScope(t.IterateShards(s), query.Requester.GetScope()):
 			reply.Grants[index].Code = protocol.CodeDenied
 		default:
-			reply.Grants[index] = t.grantColumn(holder, s, ref.Object)
+			reply.Grants[index] = t.grantColumn(holder, s, ref.Object, isEncoder)
 		}
 	}
 	return reply, nil
@@ -94,18 +104,24 @@ func hasMemberInScope(shards iter.Seq[*records.Object], scope protocol.Scope) bo
 	return false
 }
 
-func (t *Table) grantColumn(holder protocol.PeerID, s *Stripe, id protocol.ObjectID) protocol.ColumnGrant {
+func (t *Table) grantColumn(holder protocol.PeerID, s *Stripe, id protocol.ObjectID, isEncoder bool) protocol.ColumnGrant {
 	shard := t.GetMember(s, id.GetSlot())
 	if id.IsParity() {
 		shard = t.GetRow(s, id.GetSlot())
 	}
-	switch {
+	var label protocol.Label
+	var shardHolder protocol.PeerID
+	switch version, isStaged := GetStaging(t).findColumn(s, id.GetSlot()); {
+	case isStaged && isEncoder && version.GetLabel().Object == id: // No client may read it.
+		label, shardHolder = version.GetLabel(), version.GetHolder()
 	case shard == nil || shard.Label.Object != id && !id.IsMemberAlias():
 		return protocol.ColumnGrant{Code: protocol.CodeNotFound}
 	case shard.Damage != protocol.CodeOK:
 		return protocol.ColumnGrant{Code: shard.Damage}
+	default:
+		label, shardHolder = shard.Label, t.records.GetHolder(shard)
 	}
-	grant := protocol.ColumnGrant{Holder: t.records.GetHolder(shard), Copy: shard.Label.GetRef(), StripeLength: s.Length}
+	grant := protocol.ColumnGrant{Holder: shardHolder, Copy: label.GetRef(), StripeLength: s.Length}
 	if !id.IsParity() {
 		grant.StripeLength *= int64(s.GetPieceCount())
 	}

@@ -19,15 +19,17 @@ func (t *Table) HasEstablishedStripe(document *records.Object) bool {
 // Every report of that follows this one rule.
 func (t *Table) SurvivesAnyHolder(document *records.Object, excluded Exclusion) bool {
 	for s := range t.IterateStripesOf(document) {
-		if s.IsEstablished {
-			m := t.mapShards(s)
-			m.excludeHolders(excluded)
-			if available := m.measureSpread(m.available); m.getMemberTolerance(&available, document.Label.Object.GetSlot()) >= 1 {
-				return true
-			}
+		if s.IsEstablished && t.mapShards(s).protectsMember(document.Label.Object.GetSlot(), excluded) {
+			return true
 		}
 	}
 	return false
+}
+
+func (m shardMap) protectsMember(slot protocol.Slot, excluded Exclusion) bool {
+	m.excludeHolders(excluded)
+	available := m.measureSpread(m.available)
+	return m.getMemberTolerance(&available, slot) >= 1
 }
 
 // IsWeak reports whether an established stripe leaves a member unprotected that has no newer stripe.

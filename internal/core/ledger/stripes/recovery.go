@@ -13,8 +13,9 @@ import (
 // A member counts only while the record has its version and its digest, so parity neither creates a record nor chooses a version.
 
 // BeginGeneration follows the end of all pending transfers. The lost majority may have committed each new stripe, so the rows of one may be found.
-// The new leader marks the missing holders again.
+// It may have committed a staged version too, which then gets a new stripe once it is adopted. The new leader marks the missing holders again.
 func (t *Table) BeginGeneration() {
+	GetStaging(t).RemoveEndedVersions()
 	clear(t.missingHolders)
 	t.acceptsUnrecovered = false
 	for s := range t.IterateStripes(0) {

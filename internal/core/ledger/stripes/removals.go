@@ -61,6 +61,9 @@ func (g Guard) IsRemovable(s *Stripe) bool {
 	if g.usesFormat1() {
 		return g.isRemovableInFormat1(s)
 	}
+	if s.StagedSlots != 0 {
+		return false
+	}
 	limit := g.getTargetMargin(s)
 	if !s.IsEstablished {
 		return g.admitsRemoval(s, newShardSet(0, s.Rows), keepUpTo(limit))

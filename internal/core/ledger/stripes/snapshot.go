@@ -14,6 +14,8 @@ func (t *Table) listColumns(s *Stripe) []protocol.ColumnPlan {
 		planned := protocol.ColumnPlan{Slot: slot, Key: s.getColumn(slot).key}
 		if member := t.GetMember(s, slot); member != nil {
 			planned.Object, planned.Version = member.Label.Object, member.Label.Version
+		} else if version, isStaged := GetStaging(t).findColumn(s, slot); isStaged {
+			planned.Object, planned.Version = version.GetLabel().Object, version.GetLabel().Version
 		}
 		if planned.Key != (protocol.MemberKey{}) {
 			columns = append(columns, planned)
@@ -88,9 +90,11 @@ func (t *Table) restoreStripe(stored *protocol.StoredStripe) error {
 	t.insertStripe(s)
 	for _, planned := range stored.Columns {
 		document := t.findMember(s, planned)
-		switch {
+		switch version, isStaged := GetStaging(t).findUnstriped(planned); {
 		case document != nil:
 			t.addMember(s, document, planned.Key)
+		case isStaged && (s.ColumnSlots &^ s.StagedSlots).HasSlot(planned.Slot):
+			GetStaging(t).addColumn(s, version, planned.Key)
 		case planned.Version == 0 && s.ColumnSlots.HasSlot(planned.Slot):
 			s.getColumn(planned.Slot).key = planned.Key
 		default:

@@ -17,11 +17,12 @@ type Stripe struct {
 	index   records.StripeIndex
 
 	ColumnSlots, UsedSlots, FilledSlots, CutSlots protocol.SlotSet
+	StagedSlots                                   protocol.SlotSet // The columns of staged versions, which are no members yet.
 	Health
 	IsEncoded, IsEstablished bool
 }
 
-// column is zero once its key is erased. A filler has only a key, and the column that counts a further piece of a member is always zero.
+// column is zero once its key is erased. A filler and a staged version have only a key, and the column that counts a further piece of a member is always zero.
 type column struct {
 	member      records.Index
 	olderStripe records.StripeIndex // The next in the list of the member's stripes.

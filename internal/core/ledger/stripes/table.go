@@ -2,6 +2,7 @@
 // It maintains these invariants:
 //
 //   - A member is the recorded version of a document. The entry that ends that version erases its key in every stripe.
+//   - A staged version has a column and a key, and becomes a member with the commit of its store. staging.go has its rules.
 //   - Each parity record belongs to a stripe, and ends with it.
 //   - A stripe has at most one pending derivation. Until its first one commits, it has all its members and no parity.
 //   - An entry that can wait ends a shard only if the members that stay keep their tolerance. tolerance.go has that measure.
@@ -49,6 +50,8 @@ type Table struct {
 	// acceptsUnrecovered is the administrator's consent of E3, which lasts for this generation.
 	acceptsUnrecovered bool
 	policy             protocol.ParityPolicy
+
+	staged stagedColumns
 
 	// unstriped has one bit for each records.Index, which is set for a document that is in no stripe.
 	unstriped      []uint64
@@ -266,6 +269,9 @@ func (t *Table) removeStripe(s *Stripe) {
 	}
 	delete(t.derivations, s.ID)
 	delete(t.blockedSlots, s.ID) // Only a leader takes them.
+	for _, version := range t.staged.byStripe[s] {
+		GetStaging(t).eraseColumn(s, version)
+	}
 	for shard := range t.IterateShards(s) {
 		if shard.Label.Object.IsParity() {
 			t.removeRow(shard)

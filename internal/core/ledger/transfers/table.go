@@ -273,6 +273,9 @@ func (t *Table) ReadSnapshot(snapshot *protocol.LedgerSnapshot, table *records.T
 		if len(stored.Codes) != objectCount || restored.IsStore() && len(stored.Items) != objectCount || restored.IsDerivation() && len(stored.Stripes) != objectCount {
 			return fmt.Errorf("snapshot transfer %d has %d objects, %d codes and %d items", stored.ID, objectCount, len(stored.Codes), len(stored.Items))
 		}
+		if slices.ContainsFunc(stored.StagedIndexes, func(index int) bool { return index < 0 || index >= len(stored.Items) }) {
+			return fmt.Errorf("snapshot transfer %d has the staged indexes %v, expected those of its %d items", stored.ID, stored.StagedIndexes, len(stored.Items))
+		}
 		if last := len(t.pending) - 1; protocol.Position(stored.ID) > snapshot.Applied || last >= 0 && stored.ID <= t.pending[last].ID {
 			return fmt.Errorf("snapshot transfer %d is out of order at position %d", stored.ID, snapshot.Applied)
 		}

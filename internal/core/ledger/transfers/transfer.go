@@ -26,7 +26,7 @@ func NewHandoff(position protocol.Position, entry *protocol.LogEntry, command *p
 // NewStore returns the transfer of a command at position. The caller may refuse items, and then opens it.
 func NewStore(position protocol.Position, entry *protocol.LogEntry, command *protocol.PrepareStore) *Transfer {
 	created := newTransfer(position, entry, command.Receiver, command.Attempt, len(command.Items))
-	created.Request, created.Items = command.Token.Request, command.Items
+	created.Request, created.Items, created.RequiresProtection = command.Token.Request, command.Items, command.RequiresProtection
 	for index := range command.Items {
 		created.Objects[index] = command.Items[index].Object
 	}
@@ -73,7 +73,7 @@ func (t *Transfer) HasPendingOutput(id protocol.ObjectID) bool {
 
 // GetPrepared returns the reply to the command that has opened the transfer, and to its repetitions.
 func (t *Transfer) GetPrepared() *protocol.Prepared {
-	return &protocol.Prepared{Transfer: t.ID, Receiver: t.Receiver, Codes: slices.Clone(t.Codes), EarlierVersions: t.EarlierVersions}
+	return &protocol.Prepared{Transfer: t.ID, Receiver: t.Receiver, Codes: slices.Clone(t.Codes), EarlierVersions: t.EarlierVersions, RequiresProtection: t.RequiresProtection}
 }
 
 // GetStoreLabel returns the label of the copy that the item at index creates.
@@ -89,6 +89,19 @@ func (t *Transfer) IteratePendingItems(yield func(int, *protocol.StoreItem) bool
 			return
 		}
 	}
+}
+
+// StageItems adds the items of a store at indexes to the staged ones.
+func (t *Transfer) StageItems(indexes []int) {
+	united := slices.DeleteFunc(slices.Concat(t.StagedIndexes, indexes), func(index int) bool { return index < 0 || index >= len(t.Items) })
+	slices.Sort(united)
+	t.StagedIndexes = slices.Compact(united)
+}
+
+// IsStaged reports whether the item at index is staged and may still commit.
+func (t *Transfer) IsStaged(index int) bool {
+	_, isListed := slices.BinarySearch(t.StagedIndexes, index)
+	return isListed && t.Codes[index] == protocol.CodeOK
 }
 
 // HasPendingKey reports whether the item at index of the transfer, which may be nil, is pending and has key.
