@@ -193,6 +193,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [The run on 1,000 machines](thousand-machines.md)
 - [Storms and splits at 12,000 peers](twelve-thousand-peers.md)
 - [Where the time goes at full scale](where-the-time-goes.md)
+- [Full scale on 400 cores](tight-runs.md)
 - [1,440 peers in three regions](three-regions.md)
 
 ## Bugs

@@ -4,7 +4,8 @@
 # Usage: fleet-on-one-machine.sh CUSTODY DIRECTORY [MACHINE_COUNT [OBJECT_COUNT [EPOCH_SECONDS]]]
 #
 # Each machine has 12 peers and a load generator. Under churn, a sixth of the peers are alerted and switched off, the machines
-# are split 60/40 for 70 s, and one of them loses power at the heal. The load ends one epoch plus 60 s after that.
+# are split 60/40 for 70 s, and one of them loses power at the heal. Holders then depart directly after their writes.
+# The load ends one epoch plus 80 s after the heal.
 # The exit code is 0 if the read-back, the audit and the scans of the disks have no violation. DIRECTORY must not exist.
 set -euo pipefail
 if [[ -z ${FLEET_IS_ISOLATED:-} ]]; then
@@ -97,6 +98,7 @@ load_pid=$!
 run_everywhere run_step churn "$start" $((end - 90)) >"$directory/churn.log" 2>&1 &
 churn_pid=$!
 run_everywhere run_step switch-off "$end" &
+for ((machine = 0; machine < machine_count; machine += 5)); do run_step $machine depart $((end - 90)) $((end - 30)) >/dev/null & done
 sleep_until "$alert_at"
 awk 'NR % 6 == 0' "$directory/peers" >"$directory/alerted"
 run_admin alert --peers "$directory/alerted" >"$directory/alert.log" 2>&1 || grep -q "the alert is in force" "$directory/alert.log" || violations+=("the alert failed")
@@ -140,7 +142,7 @@ done
 
 wait $churn_pid || report "a step of the churn failed; see churn.log"
 wait $load_pid || violations+=("a load generator failed")
-report "the load has ended"
+report "the load has ended; $(cat "$directory"/output/*/events | grep -c departed-after-write) holders departed directly after a write"
 cat "$directory"/output/*/departed >"$directory/departed" 2>/dev/null || true
 run_everywhere run_step verify 0.05 "$directory/departed" || violations+=("the read-back failed")
 run_everywhere run_step audit || violations+=("the audit failed")

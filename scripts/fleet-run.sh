@@ -16,12 +16,14 @@
 #   protect                 waits until this machine's share of the groups has no unprotected document
 #   run START END           reads, writes and samples
 #   churn START END         kills peers; half return after 45 s, and new peers replace the rest
+#   depart START END        replaces the first peer of this machine that gets a write of its load generator, once that write is confirmed
 #   switch-off END          kills each peer as soon as it logs that its evacuation is complete
 #   verify SHARE FILE       reads back that share of this machine's objects, every overwritten one, and those in FILE,
 #                           which concatenates the output files "departed" of all machines; no read may be refused
 #   audit                   audits this machine's share of the groups and peers
 #   sample END              records the machine's processor, disk and network counters every 2 s
 #   profile NAME SECONDS    records the processor profile of three peers
+#   profile-heap NAME       records the heap profile of the peer with the most resident memory
 set -euo pipefail
 archive_directory=$(dirname "$1") machine_index=$2 host=$3 data_directory=$4 output_directory=$5 step=$6
 # shellcheck source=/dev/null
@@ -30,7 +32,7 @@ shift 6
 peers_directory=$data_directory/peers logs_directory=$data_directory/logs
 export XDG_CACHE_HOME=$data_directory/cache
 profile=$data_directory/generator.toml
-first_joiner_port=9000 first_metrics_port=7000 profiled_peer_count=3
+first_joiner_port=9000 departure_number=999 first_metrics_port=7000 profiled_peer_count=3
 return_delay=45
 
 record_event() { echo "$(date +%s.%3N) $*" >>"$output_directory/events"; }
@@ -74,9 +76,7 @@ run_bench() {
 start_peers() {
   local name index=0
   for name in $(list_peers); do
-    local flags=()
-    ((index >= profiled_peer_count)) || flags=(--metrics "127.0.0.1:$((first_metrics_port + index))")
-    is_running "$name" || start_peer "$name" "${flags[@]}"
+    is_running "$name" || start_peer "$name" --metrics "127.0.0.1:$((first_metrics_port + index))"
     ((++index))
   done
 }
@@ -88,6 +88,13 @@ record_profiles() {
     curl -sf -o "$output_directory/$1-$index.pprof" "http://127.0.0.1:$((first_metrics_port + index))/debug/pprof/profile?seconds=$2" &
   done
   wait
+}
+
+record_heap_profile() {
+  local kilobytes address
+  read -r kilobytes address < <(ps -o rss=,args= -p "$(cat "$logs_directory"/*.pid | paste -sd,)" | awk '/--metrics/ { print $1, $NF }' | sort -n | tail -1)
+  record_event largest "$1" "$kilobytes"
+  curl -sf -o "$output_directory/$1.heap" "http://$address/debug/pprof/heap"
 }
 
 # Each line has the time; the machine's user, system, idle, iowait, interrupt and steal ticks; the ticks of the peers and of the
@@ -136,6 +143,20 @@ run_churn() {
   wait
 }
 
+# One write in machine_count goes to the machine of its load generator, so the fleet has up to write_rate / machine_count departures a second.
+replace_holder_of_write() {
+  ((machine_index < shard_count)) || return 0
+  local object peer path
+  sleep_until "$1"
+  while read -r object peer; do
+    path=$(grep -l "^ready: peer $peer " "$logs_directory"/*.log) || continue
+    [[ -f ${path%.log}.removed ]] && continue
+    replace_peer "$(basename "$path" .log)" $departure_number
+    record_event departed-after-write "$peer" "$object"
+    return
+  done < <(timeout "$(($2 > EPOCHSECONDS ? $2 - EPOCHSECONDS : 1))" tail -n 0 -F "$data_directory/run.log" | sed -unE 's/.*wrote object (\S+) to peer (\S+)$/\1 \2/p')
+}
+
 switch_off_empty_peers() {
   local path name
   while ((EPOCHSECONDS < $1)); do
@@ -159,15 +180,18 @@ case $step in
   load) run_bench load --phases load --load "$load_mode" ;;
   protect) run_bench protect --phases protect ;;
   run)
-    run_bench run --phases run --expect-faults --start "$1" --warmup 0s --duration "$(($2 - $1))s" --interval 5s --reads "$read_rate" --writes "$write_rate"
+    run_bench run --phases run --expect-faults --start "$1" --warmup 0s --duration "$(($2 - $1))s" --interval 5s --reads "$read_rate" --writes "$write_rate" \
+      --print-holders
     ;;
   churn) run_churn "$1" "$2" ;;
+  depart) replace_holder_of_write "$1" "$2" ;;
   switch-off) switch_off_empty_peers "$1" ;;
   # Each decoding read needs about eight new connections, so more at once would saturate small machines.
   verify) run_bench verify --phases verify --verify "$1" --verify-objects "$2" --concurrency 2 ;;
   audit) run_bench audit --phases audit --expect-faults ;;
   sample) sample_machine "$1" ;;
   profile) record_profiles "$1" "$2" ;;
+  profile-heap) record_heap_profile "$1" ;;
   *)
     echo "unknown step '$step'" >&2
     exit 2

@@ -41,6 +41,8 @@ type Config struct {
 	SamplingPeriod time.Duration
 	// ReadRate and WriteRate are operations per second over all shards.
 	ReadRate, WriteRate float64
+	// ReportsHolders adds a line of progress with the holder of each overwrite of the run phase, once it is acknowledged.
+	ReportsHolders bool
 	// HotReadRate is the additional reads per second of one document in each shard.
 	HotReadRate float64
 	// HouseholdUploadShare and HouseholdDownloadShare of the homes have a greedy TCP flow beside their peer.

@@ -72,6 +72,13 @@ func (t *traffic) probeOneOffGet(ctx context.Context) {
 	t.recordResult(operationResult{verdict: verdict, err: err, latency: latency}, t.series[SeriesOneOffGet])
 }
 
+// reportHolder lets a script destroy the holder of an object directly after a write. It prints nothing if the group does not answer.
+func (t *traffic) reportHolder(ctx context.Context, index int) {
+	if record, err := t.client.StatRecord(ctx, t.Dataset.GetName(index)); err == nil {
+		t.ReportProgress("wrote object %s to peer %s", record.ObjectID, record.Holder)
+	}
+}
+
 // probeProtection times the protection of the version that a write has just stored, unless another write replaces it first.
 // A version that is still unprotected when ctx ends has VerdictOutcomeUnknown.
 func (t *traffic) probeProtection(ctx context.Context, index int) {

@@ -187,6 +187,9 @@ func (t *traffic) measureWrite(ctx, schedule context.Context, scheduledAt time.T
 	})
 	t.writeGate.RUnlock()
 	t.recordResult(result, &t.writes)
+	if result.verdict == VerdictAnswered && t.ReportsHolders {
+		t.reportHolder(ctx, index)
+	}
 	if result.verdict == VerdictAnswered && t.client.UsesParity() {
 		t.probeProtection(schedule, index)
 	}

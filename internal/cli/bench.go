@@ -115,6 +115,7 @@ func (o *benchOptions) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&config.SamplingPeriod, "interval", 5*time.Second, "sampling period of the time series")
 	flags.Float64Var(&config.ReadRate, "reads", 3000, "Zipf reads per second over all shards")
 	flags.Float64Var(&config.WriteRate, "writes", 30, "Zipf overwrites per second over all shards")
+	flags.BoolVar(&config.ReportsHolders, "print-holders", false, "print the holder of each overwrite once it is acknowledged")
 	flags.Float64Var(&config.HotReadRate, "hot-reads", 0, "additional reads per second of one document of the mean size, by 64 clients")
 	flags.Float64Var(&config.VerifyShare, "verify", 1, "`share` of the objects, 0 to 1, to read back; overwritten ones always are")
 	flags.StringVar(&config.VerifyListPath, "verify-objects", "", "`file` with the IDs of further objects to read back")

@@ -89,6 +89,18 @@ func TestBenchFailsOnWrongAnswersAndLostCopies(t *testing.T) {
 	}
 }
 
+func TestBenchPrintsTheHolderOfEachOverwrite(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	output := newBenchCommand(c, "--objects", "1", "--phases", "load,run", "--duration", "3s", "--print-holders").WaitForOutput().ExpectExitCode(0)
+	record, err := c.Client.StatRecord(t.Context(), "bench-7/0")
+	testassert.RequireNoError(t, err)
+	// scripts/fleet-run.sh parses this line.
+	if expected := fmt.Sprintf("wrote object %s to peer %s\n", record.ObjectID, record.Holder); !strings.Contains(output.Stderr, expected) {
+		t.Errorf("the progress is %q, expected the line %q", output.Stderr, expected)
+	}
+}
+
 func TestBenchRepeatsRefusedReadBack(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})

@@ -1,0 +1,9 @@
+# Full scale on 400 cores
+
+## Question
+
+Both runs with 12,000 peers on 200 machines with two cores [failed](where-the-time-goes.md), and the changes that followed them have run only on 1,000 cores.
+Does the archive keep every promise at 30 peers for each core, through churn, a storm, a split, a power loss and departures of holders directly after their writes?
+Is every overwrite and every document of the departed peers read back? One machine cannot show it: among a few hundred peers most connections are open, and at full scale nearly every exchange needs a handshake.
+
+Run 1 asks the smaller question on 12 machines: what do the processors do at that density, beside a virtual network that runs on the same cores?
