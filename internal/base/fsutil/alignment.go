@@ -17,7 +17,11 @@ func AlignDown[Integer int | int64](value, alignment Integer) Integer {
 
 // NewAlignedBuffer returns size zero bytes whose address is a multiple of PageSize, as direct I/O requires.
 func NewAlignedBuffer(size int) []byte {
-	buffer := make([]byte, size+PageSize)
-	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % PageSize)
+	return alignBuffer(make([]byte, size+PageSize), size, PageSize)
+}
+
+// alignBuffer returns the first size bytes of buffer whose address is a multiple of alignment, a power of two.
+func alignBuffer(buffer []byte, size int, alignment uintptr) []byte {
+	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % alignment)
 	return buffer[start : start+size : start+size]
 }

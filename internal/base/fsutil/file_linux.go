@@ -148,3 +148,15 @@ func RenameWithoutReplacing(directory *os.File, sourceName, targetName string) e
 		return unix.Renameat2(descriptor, sourceName, descriptor, targetName, unix.RENAME_NOREPLACE)
 	})
 }
+
+// mapHugePage returns ContiguousBufferSize bytes outside the Go heap, or nil. Without transparent huge pages they are ordinary pages.
+func mapHugePage() (page []byte, unmap func()) {
+	// Only an aligned range can be a huge page. The rest of the mapping is never touched, and so occupies no memory.
+	mapping, err := unix.Mmap(-1, 0, 2*ContiguousBufferSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return nil, nil
+	}
+	page = alignBuffer(mapping, ContiguousBufferSize, ContiguousBufferSize)
+	_ = unix.Madvise(page, unix.MADV_HUGEPAGE)
+	return page, func() { _ = unix.Munmap(mapping) }
+}

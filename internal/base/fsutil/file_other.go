@@ -39,3 +39,6 @@ func enableDirectReads(*os.File) (isEnabled, isGuaranteed bool) { return false, 
 
 // RenameWithoutReplacing is supported only on Linux.
 func RenameWithoutReplacing(*os.File, string, string) error { return errors.ErrUnsupported }
+
+// mapHugePage returns nil on this platform.
+func mapHugePage() (page []byte, unmap func()) { return nil, nil }

@@ -62,6 +62,7 @@ func (s *Store) openFiles(directory string, options Options, wrapFile func(syste
 	}
 	objectFile, labelFile := s.files[0].File, s.files[1].File
 	s.objects.diskFile, s.labels.diskFile = wrapFile(s.files[0]), wrapFile(s.files[1])
+	s.labels.hasKeys = true
 	s.allocator = allocator{
 		getFreeBytes:           fsutil.GetFreeBytes,
 		isHole:                 fsutil.IsHole,

@@ -1,8 +1,11 @@
 package blobstore
 
 import (
+	"bytes"
+	"hash/crc32"
 	"testing"
 
+	"custody/internal/base/fsutil"
 	"custody/test/testassert"
 )
 
@@ -57,4 +60,23 @@ func TestCopyThatIsIntactOnlyInThePageCacheIsReadableAfterAnIOError(t *testing.T
 	testassert.RequireErrorIs(t, readCopy(store, unreadable), ErrReadFailed)
 	store.objects.diskFile = file
 	testassert.RequireErrorIs(t, readCopy(store, cached), nil)
+}
+
+// The buffer of large read-backs is reused, so it may still have the expected bytes when a read returns none.
+func TestShortReadFailsALargeReadBack(t *testing.T) {
+	store, _ := openTestStore(t, t.TempDir(), Options{})
+	contents := bytes.Repeat([]byte{7}, fsutil.ContiguousBufferSize)
+	written, checksum := extent{0, int64(len(contents))}, crc32.ChecksumIEEE(contents)
+	testassert.RequireValue(store.objects.WriteAt(contents, 0))
+	testassert.RequireErrorIs(t, store.objects.readBack(written, checksum), nil)
+	testassert.RequireErrorIs(t, store.files[0].Truncate(written.end-fsutil.PageSize), nil)
+	testassert.RequireErrorIs(t, store.objects.readBack(written, checksum), ErrReadBackFailed)
+}
+
+func TestLargeBatchIsReadBackInFewRequests(t *testing.T) {
+	store, _ := openTestStore(t, t.TempDir(), Options{})
+	var readCount int
+	store.objects.diskFile = observedDeviceFile{store.objects.diskFile, func([]byte, int64) { readCount++ }}
+	testassert.RequireErrorIs(t, writeBatch(store, createLabels(1, 3<<20)), nil)
+	requireEqual(t, "read count", readCount, 2)
 }

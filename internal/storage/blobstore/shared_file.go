@@ -90,6 +90,9 @@ type sharedFile struct {
 
 	syncMutex   sync.Mutex
 	lastFailure error
+
+	hasKeys         bool // No buffer may retain its contents.
+	largeReadBuffer fsutil.ContiguousBuffer
 }
 
 // writeMark is the failure count of a sharedFile before a sequence of writes.
@@ -118,17 +121,35 @@ func (f *sharedFile) syncWrites(mark writeMark) error {
 // readBack compares the device's contents with the IEEE CRC-32 of what was written.
 // One wrong read does not show that the stored bytes are wrong, so it is repeated.
 func (f *sharedFile) readBack(written extent, expectedChecksum uint32) (err error) {
-	buffer := acquireBuffer()
-	defer releaseBuffer(buffer)
-	defer clear((*buffer)[:min(written.getLength(), bufferSize)])
 	for range 2 {
-		checksum := crc32.NewIEEE()
-		_, err = io.CopyBuffer(checksum, io.NewSectionReader(deviceReader{f.diskFile}, written.start, written.getLength()), *buffer)
-		if err == nil && checksum.Sum32() == expectedChecksum {
+		var checksum uint32
+		if checksum, err = f.computeDeviceChecksum(written); err == nil && checksum == expectedChecksum {
 			return nil
 		}
 	}
 	return errors.Join(ErrReadBackFailed, err)
+}
+
+// computeDeviceChecksum reads a large extent in parts, so that concurrent read-backs take turns at largeReadBuffer.
+func (f *sharedFile) computeDeviceChecksum(remaining extent) (checksum uint32, err error) {
+	readPart := func(buffer []byte) {
+		buffer = buffer[:min(remaining.getLength(), int64(len(buffer)))]
+		_, err = io.ReadFull(io.NewSectionReader(deviceReader{f.diskFile}, remaining.start, remaining.getLength()), buffer)
+		checksum, remaining.start = crc32.Update(checksum, crc32.IEEETable, buffer), remaining.start+int64(len(buffer))
+		if f.hasKeys {
+			clear(buffer)
+		}
+	}
+	for remaining.getLength() > 0 && err == nil {
+		if remaining.getLength() > bufferSize && !f.hasKeys {
+			f.largeReadBuffer.UseBytes(readPart)
+		} else {
+			buffer := acquireBuffer()
+			readPart(*buffer)
+			releaseBuffer(buffer)
+		}
+	}
+	return checksum, err
 }
 
 // bufferSize is the size of each read and write buffer: four chunks and space for page alignment.
