@@ -14,7 +14,7 @@ A split, a short absence, a bulk delete, a restriping, slow disks, large files o
 | Where are handoffs checked? | In `Apply`; by the leader | By the leader, which counts pending and unapplied handoffs. An entry that ends a shard must hold both if the pending ones commit and if they abort. |
 | How does a sender learn of a refusal? | Per-object codes of a logged prepare; a reply without an entry | A reply. The sender prepares the admitted copies again with the same receiver, and the ledger is unchanged. A sender that sets no level is not checked, which covers the release before. |
 | Which receivers does it avoid next? | The union for all refused copies; those of the first | Those of the first. In a batch of 1,000 documents the union can be every peer, although each document has a choice. |
-| When may it break the rule? | When late; when no other receiver answers | When a search finds no other receiver, and none was busy. Under overload everything is late. It then falls back to a tolerance of 1, and only then to any receiver. |
+| When may it break the rule? | When late; when no other receiver answers | When a search finds no other receiver, and none was busy. Under overload everything is late. It then falls back to a tolerance of 1, and then to a remaining one of 1. |
 | What moves to restore the spread? | The holder's whole batch; the named shards | The named shards. A batch can have 1,024 rows, of which one matters. |
 
 A member beside the row of its own slot counts as one spare shard for a handoff, but on both holders. Either may end at any time, and that entry then cannot lower what the handoffs have kept.
@@ -27,11 +27,16 @@ A member beside the row of its own slot counts as one spare shard for a handoff,
 - **Every stripe may restrict its members.** On 18 simulated homes with mixed uplinks, 3,258 of 17,730 handoffs were refused for stripes that were not yet established, and went to slower peers. The longest hold of five seeds rose from 71 to 86 s to 89 to 116 s. Only an established stripe now restricts a document, and six seeds give 74 to 88 s.
 - **The exact measure makes "established" unnecessary.** A stripe whose rows are all on an encoder other than the holder already survives any one peer, so a store could be confirmed a handoff earlier. That is left for the work on the latency of stores.
 
-## Open
+## The last holders
 
-With one or two holders present, P5 and the tolerance contradict each other: a document must leave, and every receiver makes itself fatal. P5 wins, as does a clean stop. On 12 peers with five or six of seven holders stopped,
-the loss of a remaining one cost 5 to 119 documents in 5 of 9 runs. Peers that were killed instead lost nothing. A fix would count such a receiver as ineligible, and let a stopping peer exit with those documents.
-It needs a level that checks only the remaining shards, since every level now also checks the available ones, which such a night has already exhausted.
+With one or two holders present, P5 and the tolerance can contradict each other: a document must leave, and every receiver makes itself fatal. At first P5 won, as did a clean stop, and [documents were lost](bugs/handoff-to-a-fatal-receiver.md).
+Now the lowest level, `SpreadRemaining`, checks only that the receiver's loss leaves enough remaining shards. The other levels also check the available ones, which such a night has already exhausted.
+
+- Three present holders keep P5: two receivers that each have 8 of 16 shards leave none for the sender.
+- The refusal names the receivers that are fatal for *all* refused copies. With those of the first, one stuck document would keep its whole batch in place.
+- A learner's copies are checked too. Its group stops waiting for them by its own rules.
+- An archive with two enrolled holders is exempt, because no return would end the wait.
+- Not built: moving a row to the sender first, to make room on the receiver. It fails once fills have put 8 shards on each of two holders, because a swap then passes through 9.
 
 ## Cost
 

@@ -57,7 +57,7 @@ func (p *Peer) collectStatus(includeHistograms bool) protocol.PeerStatus {
 			DownloadRate: copies.DownloadRate, HandoffPace: copies.HandoffPace, UplinkLimit: copies.UplinkLimit,
 			ReadCount: p.node.Reads.GetCounters().ServedCount, RefusedReadCount: p.node.Reads.GetCounters().RefusedCount,
 			ReadByteCount: p.node.Reads.GetCounters().ServedByteCount, OverdueCount: copies.OverdueCount,
-			UnreadableCount: p.countUnreadableCopies(), BlockedOverdueCount: copies.BlockedOverdueCount,
+			UnreadableCount: p.countUnreadableCopies(), BlockedOverdueCount: copies.BlockedOverdueCount, SpreadOverdueCount: copies.SpreadOverdueCount,
 		},
 	}
 	if includeHistograms {

@@ -8703,8 +8703,8 @@ func (z HandoffFailure) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HandoffRefusal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Indexes)))
 	for za0001 := range z.Indexes {
 		o = msgp.AppendInt(o, z.Indexes[za0001])
@@ -8716,6 +8716,10 @@ func (z *HandoffRefusal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Unprotected)))
 	for za0003 := range z.Unprotected {
 		o = msgp.AppendUint64(o, uint64(z.Unprotected[za0003]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fatal)))
+	for za0004 := range z.Fatal {
+		o = msgp.AppendUint64(o, uint64(z.Fatal[za0004]))
 	}
 	return
 }
@@ -8800,6 +8804,31 @@ func (z *HandoffRefusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fatal")
+			return
+		}
+		if cap(z.Fatal) >= int(zb0007) {
+			z.Fatal = (z.Fatal)[:zb0007]
+		} else {
+			z.Fatal = make([]PeerID, zb0007)
+		}
+		for za0004 := range z.Fatal {
+			{
+				var zb0008 uint64
+				zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fatal", za0004)
+					return
+				}
+				z.Fatal[za0004] = PeerID(zb0008)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8814,7 +8843,7 @@ func (z *HandoffRefusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HandoffRefusal) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Indexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.BelowTarget) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Unprotected) * (msgp.Uint64Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Indexes) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.BelowTarget) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Unprotected) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Fatal) * (msgp.Uint64Size))
 	return
 }
 
@@ -9012,8 +9041,8 @@ func (z HistoryPoint) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HolderCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 28
+	o = append(o, 0xdc, 0x0, 0x1c)
 	o = msgp.AppendInt(o, z.CopyCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
 	o = msgp.AppendInt64(o, z.AvailableByteCount)
@@ -9044,6 +9073,7 @@ func (z *HolderCounters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.BlockedOverdueCount)
 	o = msgp.AppendInt(o, z.ParityCount)
 	o = msgp.AppendInt64(o, z.ParityByteCount)
+	o = msgp.AppendInt(o, z.SpreadOverdueCount)
 	return
 }
 
@@ -9285,6 +9315,14 @@ func (z *HolderCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SpreadOverdueCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SpreadOverdueCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9299,7 +9337,7 @@ func (z *HolderCounters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HolderCounters) Msgsize() (s int) {
-	s = 3 + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.FailureCounts) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Int64Size
+	s = 3 + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.FailureCounts) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Int64Size + msgp.IntSize
 	return
 }
 

@@ -82,7 +82,8 @@ type SpreadLevel uint8
 // The levels. A sender falls back to a lower one only if no receiver of the higher one is reachable.
 const (
 	SpreadUnchecked SpreadLevel = iota
-	SpreadProtected             // A tolerance of 1.
+	SpreadRemaining             // A remaining tolerance of 1.
+	SpreadProtected             // An available tolerance of 1 too.
 	SpreadTarget                // ParityPolicy.TargetTolerance.
 )
 
@@ -91,6 +92,8 @@ type HandoffRefusal struct {
 	Indexes []int // Of the refused copies, ascending. The others may go to that receiver.
 	// BelowTarget and Unprotected are the receivers that SpreadTarget and SpreadProtected refuse for the first of those copies.
 	BelowTarget, Unprotected []PeerID
+	// Fatal are the receivers that SpreadRemaining refuses for all of those copies, so any other one may have at least one.
+	Fatal []PeerID
 }
 
 // DisperseShards asks a holder to hand off copies now, because it has too many shards of their stripes.

@@ -77,6 +77,8 @@ type HolderCounters struct {
 	// ParityCount and ParityByteCount are the parts of CopyCount and ByteCount that are parity. The counts of handoffs omit parity.
 	ParityCount     int
 	ParityByteCount int64
+	// SpreadOverdueCount is the part of OverdueCount whose only receivers would make the loss of one peer fatal.
+	SpreadOverdueCount int
 }
 
 // WitnessCounters describes a peer's witness replicas.

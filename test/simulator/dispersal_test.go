@@ -1,14 +1,12 @@
 package simulator
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/core/repairplan"
 	"custody/internal/protocol"
-	"custody/test/testassert"
 )
 
 // Each of 15 holders is in five or six placement classes, so two of them could have 12 shards of a stripe.
@@ -78,25 +76,78 @@ func TestOneFullPeerAmongBusyOnesIsNoLackOfSpace(t *testing.T) {
 	})
 }
 
-// P5 sends the documents to the last running holder, although their stripes then need that one disk.
-func TestKnownIssueHandoffToTheLastHolderMakesItsLossFatal(t *testing.T) {
-	t.Parallel()
-	var violation error
-	size := shape{Parity: true, peerCount: 12, witnessCount: 5, groupCount: 1, objectCount: 128, clientCount: 1, epoch: 10 * time.Second}
-	runOneSeed(t, size, func(c *cluster) {
-		c.loadProtectedObjects(smallObjectSize)
-		holders := c.drawHolders(size.peerCount - size.witnessCount)
-		for _, holder := range holders[1:] {
-			c.stopHosts([]*host{holder}, 2*defaultStopTimeout)
+var nightShape = shape{Parity: true, peerCount: 12, witnessCount: 5, groupCount: 1, objectCount: 128, clientCount: 1, epoch: 10 * time.Second}
+
+// assertNoHolderIsFatal counts the shards of absent holders too.
+func (c *cluster) assertNoHolderIsFatal() {
+	for stripe := range c.getStripeTable().IterateStripes(0) {
+		for slot := range stripe.Members.IterateSlots() {
+			holder := c.getHolder(c.getStripeTable().GetMember(stripe, slot).Label.Object)
+			actual, expected := len(slices.DeleteFunc(c.listShardHolders(stripe), func(h *host) bool { return h == holder })), stripe.ColumnSlots.CountSlots()
+			c.assertTrue(actual >= expected, "stripe %d has %d shards off peer %s, expected at least %d", stripe.ID, actual, holder, expected)
 		}
-		for stripe := range c.getStripeTable().IterateStripes(0) {
-			others := slices.DeleteFunc(c.listShardHolders(stripe), func(h *host) bool { return h == holders[0] })
-			if len(others) < stripe.ColumnSlots.CountSlots() {
-				violation = fmt.Errorf("stripe %d has %d shards off the last holder, expected at least %d", stripe.ID, len(others), stripe.ColumnSlots.CountSlots())
-			}
+	}
+}
+
+func TestCleanStopsMakeNoHolderFatal(t *testing.T) {
+	t.Parallel()
+	runOneSeed(t, nightShape, func(c *cluster) {
+		c.loadProtectedObjects(smallObjectSize)
+		for _, holder := range c.drawHolders(c.peerCount - c.witnessCount - 1) {
+			c.stopHosts([]*host{holder}, time.Minute)
+			c.assertNoHolderIsFatal()
 		}
 	})
-	testassert.ExpectKnownIssue(t, violation)
+}
+
+// leaveTwoHolders returns the running holders, between which rotation has continued for long enough to make a document overdue.
+func (c *cluster) leaveTwoHolders() []*host {
+	c.loadProtectedObjects(smallObjectSize)
+	holders := c.drawHolders(c.peerCount - c.witnessCount)
+	for _, holder := range holders[2:] {
+		c.stopHosts([]*host{holder}, time.Minute)
+		c.RunFor(2 * c.epoch)
+	}
+	for range 5 * time.Minute / time.Second {
+		c.RunFor(time.Second)
+		c.assertNoHolderIsFatal()
+	}
+	c.assertTrue(slices.ContainsFunc(holders[:2], func(h *host) bool { return h.node.Holder.GetStatus().OverdueCount > 0 }), "no document is overdue")
+	return holders[:2]
+}
+
+func TestRotationWaitsOnlyWhileEveryReceiverIsFatal(t *testing.T) {
+	t.Parallel()
+	runOneSeed(t, nightShape, func(c *cluster) {
+		holders := c.leaveTwoHolders()
+		prepareCount := c.countMessages(isGroupRequest[*protocol.PrepareHandoff])
+		c.RunFor(time.Minute)
+		c.assertTrue(*prepareCount < 6*c.objectCount, "%d handoffs were requested in six epochs, expected fewer than one for each document and epoch", *prepareCount)
+		for _, holder := range holders {
+			status := holder.node.Holder.GetStatus()
+			c.assertTrue(status.SpreadOverdueCount == status.OverdueCount, "peer %s gives the cause for %d of %d overdue documents", holder, status.SpreadOverdueCount, status.OverdueCount)
+			c.assertTrue(!c.isMarked(holder), "peer %s is marked as missing, although it answers", holder)
+		}
+		c.listHosts(func(h *host) bool { return !h.isRunning() })[0].startPeer()
+		start := c.GetNow()
+		for range 2 * time.Minute / time.Second {
+			c.RunFor(time.Second)
+			c.assertNoDocumentIsLate(start, (*host).isRunning)
+			c.assertNoHolderIsFatal()
+		}
+	})
+}
+
+func TestDangerSendsDocumentsToAFatalReceiver(t *testing.T) {
+	t.Parallel()
+	runOneSeed(t, nightShape, func(c *cluster) {
+		holders := c.leaveTwoHolders()
+		holder := slices.MaxFunc(holders, func(left, right *host) int {
+			return left.node.Holder.GetStatus().OverdueCount - right.node.Holder.GetStatus().OverdueCount
+		})
+		holder.process.Run(func() { holder.node.SetState(protocol.PeerDanger) })
+		c.waitForCondition(time.Minute, "the peer in danger has no document", func() bool { return c.countDocumentsOn(holder) == 0 })
+	})
 }
 
 // The marks of a mass failure are paced, so they follow the directory late.

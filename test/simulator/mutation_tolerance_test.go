@@ -15,6 +15,10 @@ var toleranceMutations = []mutation{
 		original: "g.usesFormat1() || replaced == 0 ||", replacement: "true || replaced == 0 ||",
 	},
 	{
+		name: "T2 handoff falls back to a fatal receiver", file: "core/holder/dispersal.go", tests: "TestCleanStopsMakeNoHolderFatal",
+		original: "return protocol.SpreadRemaining", replacement: "return protocol.SpreadUnchecked",
+	},
+	{
 		name: "T3 concentrated shards stay", file: "core/ledger/stripes/dispersal.go", tests: "TestToleranceSeedsOn20Peers",
 		original: "selected&getShardBit(shard.Label.Object) != 0 &&", replacement: "false &&",
 	},

@@ -90,6 +90,24 @@ func (o *progressOracle) canReachMajority(majorities [][]*host, hosts ...*host) 
 	return slices.ContainsFunc(majorities, func(majority []*host) bool { return o.areConnected(slices.Concat(hosts, majority)...) })
 }
 
+// isFatalReceiver reports whether a stripe of document, which may be nil, would not survive receiver with that document on it.
+// A member and the row of its slot may each end at any time, so they count as one shard.
+func (o *progressOracle) isFatalReceiver(state *groupState, document *documentFacts, receiver *host) bool {
+	return document != nil && slices.ContainsFunc(document.stripes, func(stripe *stripeFacts) bool {
+		var slots protocol.SlotSet
+		sharedCount := 0
+		for _, shard := range stripe.shards {
+			if (toleranceOracle{o.oracle, state}).isReportedLost(shard) {
+				continue
+			}
+			if slots.AddSlot(shard.label.Object.GetSlot()); shard.holder == receiver {
+				sharedCount++
+			}
+		}
+		return sharedCount > 0 && slots.CountSlots()-sharedCount-1 < stripe.columnCount
+	})
+}
+
 func (o *progressOracle) checkHoldDurations(majorities [][][]*host) {
 	now, previous := o.GetNow(), o.movableSince
 	o.movableSince = map[handoffPath]time.Duration{}
@@ -97,13 +115,14 @@ func (o *progressOracle) checkHoldDurations(majorities [][][]*host) {
 		receivers := o.listHosts(func(h *host) bool {
 			return !state.route.HasPeer(h.record.ID) && h.record.State == protocol.PeerActive && h.disk.quota == 0 && !h.failsStreams
 		})
+		facts := o.oracle.readGroupFacts(state)
 		for _, object := range state.objects {
 			if object.record.Label.Object.IsParity() { // P5 is a promise about documents.
 				continue
 			}
 			holder := o.hostsByID[object.record.GetHolder()]
 			for _, receiver := range receivers {
-				if receiver == holder || !o.canReachMajority(majorities[group], holder, receiver) {
+				if receiver == holder || !o.canReachMajority(majorities[group], holder, receiver) || o.isFatalReceiver(state, facts.byID[object.record.Label.Object], receiver) {
 					continue
 				}
 				path := handoffPath{object.record.Label.Object, holder, receiver}

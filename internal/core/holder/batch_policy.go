@@ -353,7 +353,8 @@ func (p *batchPolicy) planHandoff(head *batch, countLimit int) *handoff {
 	mayJoin := func(b *batch) bool {
 		leadShare := float64(b.hold.deadline-head.hold.deadline) / float64(epoch)
 		// A lower protocol.SpreadLevel must apply only to the batch that needs it.
-		return head.retry.refused.belowTarget == nil && b.retry.refused.belowTarget == nil && b.retry.notBefore <= now && (isEvacuating || p.link.IsWorthMerging(b.currentSize, leadShare))
+		return head.retry.refused.belowTarget == nil && b.retry.refused.belowTarget == nil && !b.retry.hasFatalReceivers &&
+			b.retry.notBefore <= now && (isEvacuating || p.link.IsWorthMerging(b.currentSize, leadShare))
 	}
 	outgoing.selection = selectCopies(head, outgoing.class, min(max(countLimit, 1), protocol.MaxBatchCount), p.getSizeLimit(head), mayJoin)
 	return outgoing

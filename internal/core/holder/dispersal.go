@@ -11,9 +11,12 @@ import (
 
 // Only the group knows the stripes of a copy. It refuses a receiver that has too many of their shards, and names the others that have.
 
+// refusalBackoff is the pause of a batch whose reachable receivers the group refuses. That can last for a night, and each attempt costs a request to the group.
+var refusalBackoff = reactor.Backoff{Min: handoffBackoff.Min, Max: protocol.GracePeriod / 3}
+
 // refusedReceivers is the last protocol.HandoffRefusal whose first copy is of one batch. It applies to that batch's next handoff.
 type refusedReceivers struct {
-	belowTarget, unprotected []protocol.PeerID
+	belowTarget, unprotected, fatal []protocol.PeerID
 }
 
 // listAvoided returns the peers that a search at level omits.
@@ -23,6 +26,8 @@ func (r refusedReceivers) listAvoided(level protocol.SpreadLevel) []protocol.Pee
 		return r.belowTarget
 	case protocol.SpreadProtected:
 		return r.unprotected
+	case protocol.SpreadRemaining:
+		return r.fatal
 	default:
 		return nil
 	}
@@ -36,14 +41,17 @@ func (s *Sender) chooseSpreadLevel(outgoing *handoff) protocol.SpreadLevel {
 	return protocol.SpreadTarget
 }
 
-// getLowestSpreadLevel returns the level to which a handoff falls back. A document must keep P5. Parity can stay,
+// getLowestSpreadLevel returns the level to which a handoff falls back. Only an evacuation may make the loss of one peer fatal.
+// Short of that, a document must keep P5, and a witness must lose the copies of its group. Parity can stay,
 // except on its encoder, where it delays the confirmation of a store. For lack of space it gives up no more than a release would.
 func (s *Sender) getLowestSpreadLevel(outgoing *handoff) protocol.SpreadLevel {
 	switch head := outgoing.copies[0]; {
 	case outgoing.isDispersal:
 		return protocol.SpreadTarget
-	case !outgoing.isParity() || s.isEvacuationAnnounced() || s.isWitness(outgoing.group.id) || s.isDiskDamaging():
+	case s.isEvacuationAnnounced() || s.isDiskDamaging():
 		return protocol.SpreadUnchecked
+	case !outgoing.isParity() || s.isWitness(outgoing.group.id):
+		return protocol.SpreadRemaining
 	case head.label.IsOnEncoder() || s.isStopping || s.mustLeave(head.batch):
 		return protocol.SpreadProtected
 	default:
@@ -62,6 +70,18 @@ func (s *Sender) lowerSpreadLevel(outgoing *handoff) bool {
 	return false
 }
 
+// pauseRefusedBatch follows a search that has found no receiver. If it had to omit refused ones, the batch pauses.
+// Its other copies then go first, because their stripes may admit a receiver.
+func (s *Sender) pauseRefusedBatch(outgoing *handoff) {
+	head, isRefused := outgoing.copies[0].batch, len(outgoing.refused.listAvoided(outgoing.spreadLevel)) > 0
+	head.retry.hasFatalReceivers = isRefused && outgoing.spreadLevel == protocol.SpreadRemaining
+	if isRefused {
+		head.retry.idleUntil = s.reactor.GetNow() + s.reactor.AddJitter(refusalBackoff.GetDelay(head.retry.failureCount))
+		isSending := func(held *heldCopy) bool { return held.phase == phaseSending }
+		head.copies = append(slices.DeleteFunc(slices.Clone(head.copies), isSending), filterCopies(head.copies, isSending)...)
+	}
+}
+
 // applyRefusal returns the refused copies to their batches, and prepares the handoff of the others.
 func (s *Sender) applyRefusal(outgoing *handoff, refusal *protocol.HandoffRefusal) {
 	var admitted, refused []*heldCopy
@@ -73,7 +93,7 @@ func (s *Sender) applyRefusal(outgoing *handoff, refusal *protocol.HandoffRefusa
 		}
 	}
 	if len(refused) > 0 {
-		refused[0].batch.retry.refused = refusedReceivers{refusal.BelowTarget, refusal.Unprotected}
+		refused[0].batch.retry.refused = refusedReceivers{refusal.BelowTarget, refusal.Unprotected, refusal.Fatal}
 	}
 	if len(admitted) == 0 || len(refused) == 0 {
 		placement.WithdrawOffer(s.reactor, outgoing.receiver, outgoing.group.id, outgoing.size)

@@ -36,6 +36,7 @@ type Status struct {
 	OldestHoldDuration time.Duration // Less the time by which the epoch of its collection exceeds the archive's.
 
 	BlockedOverdueCount int // Copies that OverdueCount omits only because their groups are blocked.
+	SpreadOverdueCount  int // The part of OverdueCount whose only receivers would make the loss of one peer fatal.
 
 	SentCount          uint64
 	SentByteCount      uint64
@@ -115,6 +116,9 @@ func (s *Status) addBatch(b *batch, isHeldTooLong, maySend bool) {
 		s.BlockedOverdueCount += movableCount
 	} else if isHeldTooLong {
 		s.OverdueCount += movableCount
+		if b.retry.hasFatalReceivers {
+			s.SpreadOverdueCount += movableCount
+		}
 	}
 }
 
@@ -143,7 +147,8 @@ func (h *Holder) IsEmpty() bool {
 // IsDrained reports whether an evacuation has moved everything that can move now.
 func (h *Holder) IsDrained() bool {
 	return len(h.Receiver.transfers) == 0 && !h.Scrubber.isBusy() && !h.Inventory.hasCopy(func(held *heldCopy) bool {
-		isStuck := held.isDamaged() || held.batch.group.contact.isBlocked || held.batch.retry.lacksReceiver && held.isMovable()
+		retry := &held.batch.retry
+		isStuck := held.isDamaged() || held.batch.group.contact.isBlocked || (retry.lacksReceiver || retry.hasFatalReceivers) && held.isMovable()
 		return held.isObsolete() || !isStuck
 	})
 }

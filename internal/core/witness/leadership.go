@@ -184,6 +184,7 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 			return
 		}
 		if refusal := l.disperser.checkHandoff(caller.ID, request); refusal != nil {
+			l.detector.recordRefusal(caller.ID, request, refusal)
 			reply(refusal)
 			return
 		}

@@ -34,18 +34,29 @@ type disperser struct {
 	stalledScanCount          int
 }
 
-// getSpreadTarget is at least 1, because an archive that is too small for a target also reports documents as protected.
+// getSpreadTarget returns the target of stripes.Guard.AdmitsHandoff. That of protocol.SpreadTarget is at least 1,
+// because an archive that is too small for a target also reports documents as protected.
 func (d *disperser) getSpreadTarget(level protocol.SpreadLevel) int {
-	if level == protocol.SpreadProtected {
+	switch level {
+	case protocol.SpreadRemaining:
+		return 0
+	case protocol.SpreadProtected:
 		return 1
+	default:
+		return max(d.table.GetTargetTolerance(), 1)
 	}
-	return max(d.table.GetTargetTolerance(), 1)
+}
+
+// admitsFatalReceivers reports whether the archive has shrunk so far that no peer's return would let rotation continue.
+func (d *disperser) admitsFatalReceivers() bool {
+	return d.table.CountEnrolledHolders() < minPresentHolderCount
 }
 
 // checkHandoff returns nil if the receiver may have every copy.
 func (d *disperser) checkHandoff(sender protocol.PeerID, request *protocol.PrepareHandoff) (refusal *protocol.HandoffRefusal) {
 	table, stored := d.getStripes(), d.leader.GetLedger().GetRecords()
-	if request.Spread == protocol.SpreadUnchecked || table.GetStripeCount() == 0 || !d.allowsParity() {
+	isUnchecked := request.Spread == protocol.SpreadUnchecked || request.Spread == protocol.SpreadRemaining && d.admitsFatalReceivers()
+	if isUnchecked || table.GetStripeCount() == 0 || !d.allowsParity() {
 		return nil
 	}
 	target, cursor := d.getSpreadTarget(request.Spread), stored.NewCursor()
@@ -59,6 +70,11 @@ func (d *disperser) checkHandoff(sender protocol.PeerID, request *protocol.Prepa
 				BelowTarget: table.GetGuard().ListRefusedReceivers(shard, d.getSpreadTarget(protocol.SpreadTarget), d.unapplied),
 				Unprotected: table.GetGuard().ListRefusedReceivers(shard, 1, d.unapplied),
 			}
+			if !d.admitsFatalReceivers() {
+				refusal.Fatal = table.GetGuard().ListRefusedReceivers(shard, 0, d.unapplied)
+			}
+		} else {
+			refusal.Fatal = slices.DeleteFunc(refusal.Fatal, func(peer protocol.PeerID) bool { return table.GetGuard().AdmitsHandoff(shard, peer, 0, d.unapplied) })
 		}
 		refusal.Indexes = append(refusal.Indexes, index)
 	}

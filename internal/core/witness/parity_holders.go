@@ -83,6 +83,14 @@ func (a *absenceDetector) recordCommit(id protocol.TransferID) {
 	}
 }
 
+// recordRefusal keeps a holder from counting as failing while its documents are overdue because this leader refuses their receivers.
+func (a *absenceDetector) recordRefusal(sender protocol.PeerID, request *protocol.PrepareHandoff, refusal *protocol.HandoffRefusal) {
+	isFatal := !request.Copies[0].Object.IsParity() && slices.Contains(refusal.Fatal, request.Receiver)
+	if state := a.holders[sender]; state != nil && isFatal && len(state.reporters) < minReporterCount {
+		state.isFailing = false
+	}
+}
+
 // reportHolders has the holders pinged. Only a peer's report also counts against a holder that answers, so that no client can have one marked.
 func (a *absenceDetector) reportHolders(caller protocol.Caller, holders []protocol.PeerID) {
 	for _, holder := range holders {

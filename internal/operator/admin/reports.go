@@ -177,6 +177,7 @@ type Peer struct {
 	deniesOverdue         bool   // See Settings.deniesOverdue.
 	minOverdueCount       int64  // See Settings.countAdmittedOverdue.
 	blockedOverdueCount   int64  // See Settings.countBlockedOverdue.
+	spreadOverdueCount    int64  // As in protocol.HolderCounters.
 	reportedCopyCount     int64  // Of documents.
 	sentCount             uint64 // Copies handed off during uptime.
 	isReportOutdated      bool   // It has reported an empty disk, but may have accepted objects since.

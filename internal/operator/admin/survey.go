@@ -310,6 +310,7 @@ func (a *Admin) describePolledPeer(status *protocol.PeerStatus, alertClearCount 
 	peer.deniesOverdue, peer.unreadableCount = a.GetSettings().deniesOverdue(status), int64(status.Holder.UnreadableCount)
 	peer.minOverdueCount = a.GetSettings().countAdmittedOverdue(status, peer.uptime)
 	peer.blockedOverdueCount, peer.reportedCopyCount = a.GetSettings().countBlockedOverdue(status, peer.uptime), int64(status.Holder.CopyCount-status.Holder.ParityCount)
+	peer.spreadOverdueCount = int64(status.Holder.SpreadOverdueCount)
 	if peer.HasReportedDanger && status.StateSince != 0 {
 		peer.DangerSince = status.StateSince.GetTime()
 	}

@@ -35,6 +35,7 @@ var verdictRules = append([]verdictRule{
 	findShortEpoch,
 	findFullStorage,
 	findFewDialablePeers,
+	findWaitingRotation,
 	findSlowHolders,
 	findFaultyPeers,
 	findSlowWitnesses,
@@ -258,14 +259,24 @@ func findPausedRotation(s *Survey) health.Finding {
 func (s *Survey) ListSlowHolders() []*Peer {
 	return s.listPeers(func(peer *Peer) bool {
 		isCatchingUp := peer.sentCount > 0 && peer.uptime < s.Status.GetEpoch()
-		return peer.IsReachable && peer.GetMovableOverdueCount() > 0 && s.Status.Rotation != RotationPaused && !isCatchingUp
+		return peer.IsReachable && peer.GetMovableOverdueCount() > peer.spreadOverdueCount && s.Status.Rotation != RotationPaused && !isCatchingUp
 	})
+}
+
+func findWaitingRotation(s *Survey) health.Finding {
+	var count int64
+	for index := range s.Peers {
+		count += s.Peers[index].spreadOverdueCount
+	}
+	return reportCount(count, "document", health.LevelWarning, "rotation_waits",
+		"%s overdue: every reachable receiver has so many shards of the same stripe that its loss would destroy documents",
+		"have the absent peers switched on, or invite further ones")
 }
 
 func findSlowHolders(s *Survey) health.Finding {
 	var count int64
 	for _, peer := range s.ListSlowHolders() {
-		count += peer.GetMovableOverdueCount()
+		count += peer.GetMovableOverdueCount() - peer.spreadOverdueCount
 	}
 	return reportCount(count, "document", health.LevelWarning, "holders_slow",
 		"%s overdue: the holder answers, but is slow to hand off",

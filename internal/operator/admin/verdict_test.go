@@ -30,6 +30,7 @@ func TestVerdictSeparatesLostStrandedAndSlowDocuments(t *testing.T) {
 	}{
 		"healthy":           {reachable, protocol.HolderLoad{ObjectCount: 5}, Status{}, 0, 0, []health.Code{"healthy"}},
 		"slow":              {reachable, overdue, Status{}, 0, 0, []health.Code{"holders_slow"}},
+		"fatal receivers":   {Peer{ID: 1, State: StateActive, IsReachable: true, spreadOverdueCount: 5}, overdue, Status{}, 0, 0, []health.Code{"rotation_waits"}},
 		"paused":            {reachable, overdue, Status{Settings: Settings{Rotation: RotationPaused}}, 0, 0, []health.Code{"rotation_paused"}},
 		"absent":            {Peer{ID: 1, State: StateAbsent}, overdue, Status{}, 0, 5, []health.Code{"documents_stranded"}},
 		"revoked":           {Peer{ID: 1, State: StateRevoked}, damaged, Status{}, 5, 0, []health.Code{"documents_lost"}},

@@ -221,6 +221,8 @@ func checkRotation(status *protocol.PeerStatus) Check {
 	}
 	check := newCheck("rotation", health.LevelFailed, "%d documents are overdue although their witnesses answer", holder.OverdueCount)
 	switch {
+	case holder.SpreadOverdueCount > 0:
+		return check.withNextStep("tell the administrator that more peers must be switched on: the running ones have too much of these documents' parity")
 	case holder.LacksReceiver && status.Record.Reachability.IsOutboundOnly:
 		return check.withNextStep("forward this peer's port, or tell the administrator that no peer that it can reach accepts them")
 	case holder.LacksReceiver:

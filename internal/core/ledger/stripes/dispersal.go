@@ -43,7 +43,7 @@ func (m shardMap) admitsMove(shards, moved shardSet, receiver protocol.PeerID, t
 }
 
 // AdmitsHandoff reports whether each stripe of shard keeps a remaining tolerance of target and an available one of 1 if receiver gets that shard.
-// A stripe that is not established protects nothing yet, and so restricts only its own rows.
+// With a target of 0 it checks only for a remaining tolerance of 1. A stripe that is not established protects nothing yet, and so restricts only its own rows.
 func (g Guard) AdmitsHandoff(shard *records.Object, receiver protocol.PeerID, target int, unapplied Moves) bool {
 	moved := getShardBit(shard.Label.Object)
 	for s := range g.table.IterateStripesOf(shard) {
@@ -60,7 +60,7 @@ func (g Guard) AdmitsHandoff(shard *records.Object, receiver protocol.PeerID, ta
 			continue
 		}
 		m.moveShards(moved, g.table.records.GetHolder(shard))
-		if !m.admitsMove(m.remaining, moved, receiver, target) || !m.admitsMove(m.available, moved, receiver, 1) {
+		if !m.admitsMove(m.remaining, moved, receiver, max(target, 1)) || target > 0 && !m.admitsMove(m.available, moved, receiver, 1) {
 			return false
 		}
 	}
