@@ -131,7 +131,7 @@ var routingMutations = []mutation{
 	},
 	{
 		name: "redirect taken for a shard", file: "core/operation/source_search.go", tests: "FollowsSourcesThatMove",
-		original: "if err == nil && header.Holder == shard.Holder && header.Length == length {", replacement: "if err == nil {",
+		original: "if err == nil && header.Holder == shard.Holder && header.Length == length {", replacement: "if _ = length; err == nil {",
 	},
 	{
 		name: "moved source is not followed", file: "core/operation/source_search.go", tests: "FollowsSourcesThatMove",

@@ -65,7 +65,7 @@ func TestPartialStripeWaitsForFurtherStoresForAtMostHalfAnEpoch(t *testing.T) {
 		for index := 0; len(c.listStripes()) == 0; index++ {
 			c.assertTrue(c.GetNow()-start <= c.epoch/2+time.Minute, "no stripe exists %s after the first store", c.GetNow()-start)
 			c.runOperations(1, func(cl *client, _ int, done func()) {
-				cl.storeObjects(c.objects[index:index+1], budgetObjectSize, false, done)
+				cl.storeObjects(c.objects[index:index+1], 4*budgetObjectSize, false, done)
 			})
 			c.RunFor(50 * time.Second)
 		}
@@ -177,7 +177,7 @@ func TestDocumentWhoseParityFitsNowhereBlocksNoOther(t *testing.T) {
 		for _, h := range c.hosts {
 			h.disk.quota = 6 * largeObjectSize
 		}
-		c.runOperations(1, func(cl *client, _ int, done func()) { cl.storeObjects(c.objects[:1], largeObjectSize, false, done) })
+		c.runOperations(1, func(cl *client, _ int, done func()) { cl.storeObjects(c.objects[:1], 3*largeObjectSize, false, done) })
 		c.RunFor(2 * c.epoch)
 		obstacle := c.awaitProtection(c.objects[0]).Obstacle
 		c.assertTrue(obstacle == protocol.ObstacleNoSpace && c.queryParityStatus().Obstacle == obstacle, "the large document has obstacle %d, expected a lack of space", obstacle)

@@ -85,14 +85,27 @@ func TestStripingWaitsForTheImportOfOtherGroups(t *testing.T) {
 		importFor := func(duration time.Duration) {
 			for startedAt := c.GetNow(); c.GetNow()-startedAt < duration; c.RunFor(200 * time.Millisecond) {
 				objects := c.listGroupObjects(1, len(c.objects))
-				first := c.Random.IntN(len(objects) - 1)
+				first := c.Random.IntN(len(objects))
 				c.runOperations(1, func(cl *client, _ int, done func()) {
-					cl.storeObjects(objects[first:first+2], smallObjectSize, false, done)
+					cl.storeObjects(slices.Concat(objects[first:], objects[:first]), smallObjectSize, false, done)
 				})
 			}
 		}
 		c.RunFor(10 * time.Second)
-		importFor(c.epoch / 10) // A leader learns of the import from the first batch that it receives.
+		// A leader learns of the import from the batches that it receives, and a witness of the importing group receives none.
+		isUninformedLeader := func(h *host) bool {
+			return c.isWitness(h, 0) && c.isWitness(h, 1) && h.node.Witness.GetReplica(0).GetLeaderPeer() == h.record.ID
+		}
+		c.waitForCondition(c.epoch, "the leader of group 0 is no witness of group 1", func() bool {
+			for _, leader := range c.listHosts(isUninformedLeader) {
+				leader.crashPeer(true)
+				c.RunFor(5 * time.Second)
+				leader.startPeer()
+				c.RunFor(5 * time.Second)
+			}
+			return c.hasLeader(0) && len(c.listHosts(isUninformedLeader)) == 0
+		})
+		importFor(c.epoch / 10)
 		c.loadObjectsByClass(smallObjectSize)
 		importFor(c.epoch / 5)
 		c.assertTrue(len(c.listStripes()) == 0, "group 0 has %d stripes during the import into group 1, expected 0", len(c.listStripes()))

@@ -14,8 +14,8 @@ import (
 const (
 	// largeGroupParityShare is the parity over the bytes of the documents. It is 1 with full stripes, and 1.3 to 1.7 with 300 documents in a group.
 	largeGroupParityShare = 1.5
-	// singleDocumentParityCount is the number of parity objects of a group with one document.
-	singleDocumentParityCount = protocol.MinColumnCount + protocol.SpareShardCount - 1
+	// singleDocumentParityShare is that of a group with one document, each of whose parity objects has the length of one of its pieces.
+	singleDocumentParityShare = (protocol.MinColumnCount + protocol.SpareShardCount - 1.0) / protocol.MinColumnCount
 )
 
 // ErrParityInUse is matched by the error of CheckParityRemoval.
@@ -119,7 +119,7 @@ func (s *Survey) estimateParityShare() float64 {
 	for index := range s.Groups {
 		documentCount, occupiedGroupCount = documentCount+s.Groups[index].ObjectCount, occupiedGroupCount+min(s.Groups[index].ObjectCount, 1)
 	}
-	return largeGroupParityShare + (singleDocumentParityCount-largeGroupParityShare)*float64(occupiedGroupCount)/float64(max(documentCount, 1))
+	return largeGroupParityShare + (singleDocumentParityShare-largeGroupParityShare)*float64(occupiedGroupCount)/float64(max(documentCount, 1))
 }
 
 // listParityShortages returns the reasons for which the parity that an upgrade starts would not fit. Every peer counts as upgraded.

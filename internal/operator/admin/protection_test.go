@@ -72,7 +72,7 @@ func TestUpgradeCountsThePartialStripeOfEachGroup(t *testing.T) {
 	for groupCount, expectedCount := range map[int]int{1: 0, 50: 1} {
 		survey := Survey{
 			Status: Status{Settings: Settings{Parity: ParityOn}},
-			Peers:  []Peer{{IsAccepting: true, ByteCount: 15e6, availableByteCount: 85e6}},
+			Peers:  []Peer{{IsAccepting: true, ByteCount: 24e6, availableByteCount: 76e6}},
 			Groups: slices.Repeat([]Group{{ObjectCount: int64(100 / groupCount)}}, groupCount),
 		}
 		if shortages := survey.listParityShortages(); len(shortages) != expectedCount {
