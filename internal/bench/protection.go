@@ -21,8 +21,8 @@ const (
 func (b *benchmark) waitForProtection(ctx context.Context) error {
 	return b.waitForParity(ctx, func(statuses []*protocol.GroupStatus) error {
 		for rank, status := range statuses {
-			if status.Parity.UnprotectedCount > status.Parity.WeakCount && status.Parity.Obstacle == protocol.ObstacleNone {
-				return fmt.Errorf("group %d has %d unprotected documents", b.Shard.getIndex(rank), status.Parity.UnprotectedCount)
+			if count := status.Parity.UnprotectedCount + status.Parity.UndispersedCount; count > status.Parity.WeakCount && status.Parity.Obstacle == protocol.ObstacleNone {
+				return fmt.Errorf("group %d has %d documents without dispersed parity", b.Shard.getIndex(rank), count)
 			}
 		}
 		return nil

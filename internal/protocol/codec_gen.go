@@ -14593,8 +14593,8 @@ func (z *ParitySnapshot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ParityStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendInt64(o, z.StripeCount)
 	o = msgp.AppendInt64(o, z.ObjectCount)
 	o = msgp.AppendInt64(o, z.ByteCount)
@@ -14607,6 +14607,7 @@ func (z *ParityStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Obstacle))
 	o = msgp.AppendInt64(o, z.AwaitingConsentCount)
 	o = msgp.AppendInt64(o, z.WeakCount)
+	o = msgp.AppendInt64(o, z.UndispersedCount)
 	return
 }
 
@@ -14719,6 +14720,14 @@ func (z *ParityStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UndispersedCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UndispersedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14733,7 +14742,7 @@ func (z *ParityStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ParityStatus) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

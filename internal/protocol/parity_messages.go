@@ -234,7 +234,7 @@ type ProtectionState uint8
 
 // The states.
 const (
-	ProtectionPending  ProtectionState = iota // It is in no established stripe whose available shards keep it readable without any one holder.
+	ProtectionPending  ProtectionState = iota // It is in no stripe whose available shards keep it readable without any one holder.
 	ProtectionComplete                        // It is in such a stripe.
 	ProtectionReplaced                        // It was deleted or overwritten.
 	ProtectionStranded                        // It cannot be decoded, and its copy is damaged, or its holder is revoked or missing.
@@ -271,6 +271,7 @@ type ParityStatus struct {
 	// UndecodableCount is the number of documents that have neither an available copy nor enough available shards.
 	UndecodableCount int64
 	// ToleratedLossCount is the largest number of further holders whose loss, in the worst case, leaves every protected document readable.
+	// It omits those of UndispersedCount.
 	ToleratedLossCount int
 	RebuiltCount       uint64 // Of documents. Cumulative.
 	DerivedByteCount   uint64 // The bytes that committed derivations have read. Cumulative.
@@ -279,4 +280,6 @@ type ParityStatus struct {
 	AwaitingConsentCount int64
 	// WeakCount is the part of UnprotectedCount that has an established stripe, of which too much is lost, released, or on one holder.
 	WeakCount int64
+	// UndispersedCount is the number of protected documents whose stripe is not established yet. They may tolerate only one loss.
+	UndispersedCount int64
 }

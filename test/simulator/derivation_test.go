@@ -17,8 +17,8 @@ var encodingShape = shape{Parity: true, peerCount: 23, groupCount: 1, witnessCou
 func (c *cluster) waitForEncodedDocuments(timeout time.Duration) {
 	c.waitUntil(timeout, func() error {
 		for _, id := range c.objects {
-			if object := c.oracle.objects[id]; object.exists && c.getStripeTable().GetProtection(object.record.Label.GetRef()) != protocol.ProtectionComplete {
-				return fmt.Errorf("object %s is not protected", id)
+			if object := c.oracle.objects[id]; object.exists && (!c.isProtected(id) || !c.isEstablished(id)) {
+				return fmt.Errorf("object %s is not protected by an established stripe", id)
 			}
 		}
 		return nil

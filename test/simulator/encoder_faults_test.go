@@ -25,6 +25,14 @@ func (c *cluster) pollProtection(timeout time.Duration, objects ...protocol.Obje
 	})
 }
 
+// pollDispersal is pollProtection until the parity of objects depends on no encoder.
+func (c *cluster) pollDispersal(timeout time.Duration, objects ...protocol.ObjectID) {
+	c.waitForCondition(timeout, "every document is protected by an established stripe", func() bool {
+		isPending := func(state protocol.ProtectionState) bool { return state != protocol.ProtectionComplete }
+		return !slices.ContainsFunc(c.awaitProtection(objects...).States, isPending) && !slices.ContainsFunc(objects, func(id protocol.ObjectID) bool { return !c.isEstablished(id) })
+	})
+}
+
 // waitForFirstEncoder stores objects, and returns the peer that has reached a step in their encoding. It holds none of them.
 func (c *cluster) waitForFirstEncoder(reached step, objects []protocol.ObjectID) *host {
 	c.RunFor(10 * time.Second)
@@ -64,7 +72,7 @@ func TestFailedEncoderIsReplacedWithinSeconds(t *testing.T) {
 						c.RunUntil(time.Second, func() bool { return c.listStripes()[0].IsEncoded })
 					}
 					test.injectFault(encoder)
-					c.pollProtection(test.timeout, members...)
+					c.pollDispersal(test.timeout, members...)
 				})
 			})
 		}
@@ -77,7 +85,7 @@ func TestEncoderThatCannotDialIsReplacedAfterItsCommit(t *testing.T) {
 		encoder := c.waitForFirstEncoder(stepCommitSent, c.objects[:1])
 		encoder.blockDialling()
 		encoder.dropsStreams = true
-		c.pollProtection(90*time.Second, c.objects[0])
+		c.pollDispersal(90*time.Second, c.objects[0])
 	})
 }
 
@@ -175,6 +183,7 @@ func TestKnownIssueOnlyCandidateBecomesAWitnessAlthoughItCanDecode(t *testing.T)
 	testassert.ExpectKnownIssue(t, violation)
 }
 
+// The write does not wait for that encoder, but its tolerance stays at 1.
 func TestKnownIssueEncoderWhoseUplinkSlowsDownKeepsItsParity(t *testing.T) {
 	t.Parallel()
 	size := awaitedShape
@@ -185,9 +194,9 @@ func TestKnownIssueEncoderWhoseUplinkSlowsDownKeepsItsParity(t *testing.T) {
 		c.loadObjects(1 << 20)
 		encoder, _ := c.waitForEncoderStep(stepKeysWriting)
 		encoder.uplink.rate = 32 << 10
-		if err := catchViolation("the protection is", func() { c.pollProtection(2*time.Minute, c.objects...) }); err != nil {
-			violation = err
-		}
+		c.pollProtection(5*time.Second, c.objects...)
+		c.assertSurvivesAnyDisk(c.objects...)
+		violation = catchViolation("an established stripe", func() { c.pollDispersal(2*time.Minute, c.objects...) })
 	})
 	testassert.ExpectKnownIssue(t, violation)
 }

@@ -4,7 +4,19 @@ package simulator
 var toleranceMutations = []mutation{
 	{
 		name: "T1 claim counts the shards of missing holders", file: "core/ledger/stripes/protection.go", tests: "TestToleranceSeedsOn12Peers",
-		original: "m.excludeHolders(excluded)\n\t\t\tif available", replacement: "m.available = m.remaining\n\t\t\tif available",
+		original: "m.excludeHolders(excluded)\n\tavailable", replacement: "m.available = m.remaining\n\tavailable",
+	},
+	{
+		name: "T1 claim ignores a pending handoff to the encoder", file: "core/ledger/stripes/protection.go", unitPackage: ledgerPackage, tests: "PendingHandoffToTheEncoder",
+		original: "(s.IsEstablished || g.projectShards(", replacement: "(true || g.projectShards(",
+	},
+	{
+		name: "T2 new stripe restricts no document", file: "core/ledger/stripes/dispersal.go", tests: "TestConfirmedDocumentNeverJoinsItsRowsOnTheEncoder",
+		original: "stripeTarget = 1", replacement: "continue",
+	},
+	{
+		name: "T2 stripe is dropped with its absent encoder", file: "core/ledger/stripes/removals.go", tests: "TestStripeOfAConfirmedDocumentOutlastsTheAbsenceOfItsEncoder",
+		original: "return protectedMargin\n\t}\n\treturn margin{max", replacement: "return readableMargin\n\t}\n\treturn margin{max",
 	},
 	{
 		name: "T2 write of an absent member is not checked", file: "core/ledger/stripes/writes.go", tests: "TestToleranceSeedsOn12Peers",

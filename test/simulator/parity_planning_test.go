@@ -85,7 +85,7 @@ func TestAwaitedDocumentIsProtectedAtOnce(t *testing.T) {
 			reply := c.awaitProtection(c.objects[0])
 			return reply.Obstacle == protocol.ObstacleNone && reply.States[0] == protocol.ProtectionComplete
 		})
-		c.assertNoError(c.checkFullProtection())
+		c.waitUntil(5*time.Second, c.checkFullProtection)
 	})
 }
 
@@ -108,9 +108,10 @@ func TestParityStaysOnItsEncoderIfOneHolderWouldGetTooMuch(t *testing.T) {
 		}
 		fullestCount := max(counts[holders[0]], counts[holders[1]])
 		c.assertTrue(fullestCount <= protocol.SpareShardCount, "the fullest holder has %d shards, expected at most %d", fullestCount, protocol.SpareShardCount)
-		c.assertTrue(reply.States[0] == protocol.ProtectionPending && reply.Obstacle != protocol.ObstacleTooFewPeers, "the reply is %+v, expected that the client waits", reply)
+		c.assertTrue(reply.States[0] == protocol.ProtectionComplete, "the reply is %+v, expected that the document is protected", reply)
+		c.assertSurvivesAnyDisk(c.objects[0])
 		status := c.queryParityStatus()
-		c.assertTrue(status.UnprotectedCount == 1, "the status is %+v, expected one unprotected document", status)
+		c.assertTrue(status.UndispersedCount == 1, "the status is %+v, expected one undispersed document", status)
 	})
 }
 

@@ -53,7 +53,7 @@ func countKind(kind protocol.ObjectKind, hosts ...*host) (count int) {
 
 func (c *cluster) countProtectedObjects() (count int) {
 	for _, id := range c.objects {
-		if record, err := c.oracle.groups[c.getGroup(id)].ledger.GetProtectedRecord(id); err == nil && record.IsProtected {
+		if record, err := c.oracle.groups[c.getGroup(id)].ledger.GetProtectedRecord(id); err == nil && record.IsProtected && c.isEstablished(id) {
 			count++
 		}
 	}

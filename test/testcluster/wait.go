@@ -83,12 +83,26 @@ func (c *Cluster) WaitForFullStrength() {
 	})
 }
 
-// WaitForProtection waits until every document survives any one holder.
+// WaitForProtection waits until every document survives any one holder, and its parity is dispersed.
 func (c *Cluster) WaitForProtection() {
 	c.t.Helper()
 	c.WaitForSurvey("parity protects every document", func(survey *admin.Survey) bool {
-		return survey.Status.GroupsWithoutMajority == 0 && survey.Status.ObjectCount > 0 && survey.Status.UnprotectedCount == 0
+		return survey.Status.GroupsWithoutMajority == 0 && survey.Status.ObjectCount > 0 && survey.Status.UnprotectedCount+survey.Status.UndispersedCount == 0
 	})
+}
+
+// WaitForDispersal waits until the parity of every confirmed write has left its encoder.
+func (c *Cluster) WaitForDispersal() {
+	c.t.Helper()
+	for _, id := range c.Admin.GetArchive().ListGroupIDs() {
+		c.WaitUntil(fmt.Sprintf("group %d has dispersed its parity", id), func(ctx context.Context) error {
+			_, status, err := c.Admin.GetGroupStatus(ctx, id, protocol.GetGroupStatus{})
+			if err == nil && status.Parity.UndispersedCount > 0 {
+				err = fmt.Errorf("%d documents are undispersed", status.Parity.UndispersedCount)
+			}
+			return err
+		})
+	}
 }
 
 // WaitForHandoffs waits until the epoch of each named document has grown by at least count.

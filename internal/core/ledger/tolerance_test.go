@@ -276,15 +276,6 @@ func TestHandoffIsRefusedForAReceiverWithTooManyShards(t *testing.T) {
 	expectRefused(1, nil, peerA, peerB) // Five of the twelve available shards.
 }
 
-func TestUndispersedStripeRestrictsNoDocument(t *testing.T) {
-	f := newFixture(t)
-	f.storeMembers(8)
-	transfer := f.prepareDerivation(f.planStripe(1, 8)).Transfer
-	expectEqual(t, "number of receivers refused before the encoding", len(f.stripes.GetGuard().ListRefusedReceivers(f.getMember(0), 1, nil)), 0)
-	f.applyCommand(encoder, f.newDerivationCommit(transfer))
-	expectEqual(t, "number of receivers refused after the encoding", len(f.stripes.GetGuard().ListRefusedReceivers(f.getMember(0), 1, nil)), 0)
-}
-
 func TestMembersAreListedForDispersalOnlyIfNoRowCanHelp(t *testing.T) {
 	f := newTolerantFixture(t, 2)
 	for _, name := range slotNames[1:8] {

@@ -113,12 +113,13 @@ func (s *groupSweep) addParity(status *protocol.GroupStatus) {
 	totals, parity := &s.totals, &status.Parity
 	totals.UnprotectedCount += parity.UnprotectedCount
 	totals.WeakCount += parity.WeakCount
+	totals.UndispersedCount += parity.UndispersedCount
 	totals.StripeCount += parity.StripeCount
 	totals.DegradedStripeCount += parity.DegradedStripeCount
 	totals.ParityCount += parity.ObjectCount
 	totals.ParityByteCount += parity.ByteCount
 	totals.RebuiltCount += parity.RebuiltCount
-	if parity.UnprotectedCount-parity.WeakCount < status.ObjectCount && (!s.hasProtectedDocument || parity.ToleratedLossCount < totals.ToleratedLossCount) {
+	if parity.UnprotectedCount-parity.WeakCount+parity.UndispersedCount < status.ObjectCount && (!s.hasProtectedDocument || parity.ToleratedLossCount < totals.ToleratedLossCount) {
 		s.hasProtectedDocument, totals.ToleratedLossCount = true, parity.ToleratedLossCount
 	}
 }

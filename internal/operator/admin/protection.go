@@ -30,6 +30,9 @@ func (s *Survey) describeHealth() string {
 	summary := fmt.Sprintf("the archive is healthy: every document can be read, also after the loss of any %d further peers; "+
 		"parity survives that of any %d further holders, and each group that of %d witnesses",
 		min(status.ToleratedLossCount, status.ToleratedFailureCount), status.ToleratedLossCount, status.ToleratedFailureCount)
+	if status.UndispersedCount > 0 {
+		summary += fmt.Sprintf("; new documents that survive only one holder so far: %d", status.UndispersedCount)
+	}
 	if status.UnprotectedCount > 0 {
 		summary += fmt.Sprintf("; documents that it does not protect yet: %d", status.UnprotectedCount)
 	}

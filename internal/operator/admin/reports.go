@@ -39,7 +39,8 @@ type Status struct {
 	DecodableCount   int64          `json:"decodable_count"`   // They would be stranded or lost, but parity serves their reads.
 	UnprotectedCount int64          `json:"unprotected_count"` // One holder's loss could destroy them. Without parity, that is every document.
 	WeakCount        int64          `json:"weak_count"`        // The part of UnprotectedCount whose stripe has been complete, but is concentrated or has lost shards.
-	// ToleratedLossCount is the number of further holders, whichever they are, whose loss leaves every protected document readable.
+	UndispersedCount int64          `json:"undispersed_count"` // Protected, but their new parity is still leaving its encoder.
+	// ToleratedLossCount is the number of further holders, whichever they are, whose loss leaves every other protected document readable.
 	ToleratedLossCount         int                    `json:"tolerated_loss_count"`
 	ToleratedFailureCount      int                    `json:"tolerated_failure_count"` // The lowest of any group: further failures of witnesses that stop none.
 	StripeCount                int64                  `json:"stripe_count"`
@@ -75,7 +76,7 @@ func (s *Status) UsesParity() bool {
 
 // HasProtectedDocument reports whether ToleratedLossCount describes any document.
 func (s *Status) HasProtectedDocument() bool {
-	return s.UsesParity() && s.UnprotectedCount-s.WeakCount < s.ObjectCount
+	return s.UsesParity() && s.UnprotectedCount-s.WeakCount+s.UndispersedCount < s.ObjectCount
 }
 
 // Group describes one witness group. Without a majority, only ID, Witnesses and Outage are set.

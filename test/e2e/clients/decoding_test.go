@@ -74,6 +74,7 @@ func TestEveryReadDecodesWhenItsHolderFails(t *testing.T) {
 			}
 			harness.WriteFileTree(t, source, files)
 			harness.ExpectTreeSummary(t, cluster.RunCommand("import", "--json", source, "scans"), 0, harness.TreeSummary{CopiedCount: len(files)})
+			cluster.WaitForDispersal()
 			// Among 20 peers, four holders sometimes have more than 8 shards of a stripe.
 			var injected []*testcluster.Peer
 			for index := range sizes {

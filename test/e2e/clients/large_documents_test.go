@@ -275,6 +275,7 @@ func TestLargeDocumentSurvivesHoldersByParity(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	testassert.RequireNoError(t, cluster.Client.AwaitProtection(ctx, cluster.StatDocument(videoName).Info))
+	cluster.WaitForDispersal()
 	for _, chunk := range harness.ListChunkRecords(cluster) {
 		if !chunk.IsProtected {
 			t.Fatalf("chunk %s is unprotected, although its document is reported as protected", chunk.Label.Object)

@@ -43,7 +43,7 @@ func (a archive) waitForProtection() {
 		if err != nil {
 			return err
 		}
-		if parity := status.Parity; parity.UnprotectedCount-parity.WeakCount+parity.DegradedStripeCount > 0 || len(status.Transfers) > 0 {
+		if parity := status.Parity; parity.UnprotectedCount+parity.UndispersedCount-parity.WeakCount+parity.DegradedStripeCount > 0 || len(status.Transfers) > 0 {
 			return fmt.Errorf("parity is %+v, with %d pending transfers", parity, len(status.Transfers))
 		}
 		return a.compareDisks(ctx)

@@ -28,6 +28,7 @@ func TestGatewayServesDecodableDocumentsLikeAnyOther(t *testing.T) {
 			for name := range files {
 				testassert.RequireNoError(t, cluster.Client.AwaitProtection(t.Context(), cluster.StatDocument("bucket/"+name).Info))
 			}
+			cluster.WaitForDispersal()
 			listing := gateway.SendRequest(http.MethodGet, "/bucket?list-type=2", "").ExpectResult(t, http.StatusOK, "").Body
 			etag := gateway.SendRequest(http.MethodHead, "/bucket/multipart", "").ExpectResult(t, http.StatusOK, "").Header.Get("ETag")
 

@@ -44,7 +44,7 @@ func PutUnconfirmed(t *testing.T, archive *client.Client, name string, contents 
 	return stored
 }
 
-// StoreProtectedDocuments returns once parity protects every document. They share their stripes.
+// StoreProtectedDocuments returns once dispersed parity protects every document. They share their stripes.
 func StoreProtectedDocuments(t *testing.T, cluster *testcluster.Cluster, documents testcluster.Documents) {
 	t.Helper()
 	waiter := cluster.Client.NewProtectionWaiter()
@@ -56,6 +56,7 @@ func StoreProtectedDocuments(t *testing.T, cluster *testcluster.Cluster, documen
 	if stranded, err := waiter.Wait(ctx); err != nil || len(stranded) > 0 {
 		t.Fatalf("the wait for protection ended with %d stranded documents and error %v, expected neither", len(stranded), err)
 	}
+	cluster.WaitForDispersal()
 }
 
 // ListHolders returns the distinct holders of the named documents.

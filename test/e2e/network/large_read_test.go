@@ -31,6 +31,7 @@ func TestOneReaderUsesSeveralHomeUplinks(t *testing.T) {
 		for round := range 6 {
 			if round == 3 {
 				testassert.RequireNoError(t, cluster.Client.AwaitProtection(t.Context(), info))
+				cluster.WaitForDispersal()
 				t.Logf("it is protected after %s", time.Since(start))
 			}
 			received, start := sha256.New(), time.Now()

@@ -24,6 +24,7 @@ func startWithOneStripe(t *testing.T, options testcluster.Options, size int64) *
 	options.Parity, options.GroupCount, options.Epoch = true, 1, time.Hour
 	cluster := testcluster.Start(t, options)
 	cluster.RunCommand("put", "papers/a", harness.WriteInputFile(t, "a", string(harness.GenerateSeededBytes(1, size))), "--wait-protected").ExpectExitCode(0)
+	cluster.WaitForDispersal()
 	cluster.WaitUntil("each shard has one copy", func(context.Context) error {
 		if copyCount := sumCounts(countShardsOnDisks(t, cluster)); copyCount != 12 {
 			return fmt.Errorf("the disks have %d copies", copyCount)
@@ -166,7 +167,9 @@ func TestAuditReportsNoFindingUnderRotationFillsAndDeletes(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Parity: true, PeerCount: 10, GroupCount: 2, Epoch: time.Second})
 	documents := testcluster.GenerateDocuments("papers/", 100, 1000)
 	cluster.PutDocuments(documents)
-	cluster.WaitForSurvey("every document is protected", func(survey *admin.Survey) bool { return survey.Status.UnprotectedCount == 0 })
+	cluster.WaitForSurvey("every document is protected", func(survey *admin.Survey) bool {
+		return survey.Status.UnprotectedCount+survey.Status.UndispersedCount == 0
+	})
 	names, writeCount := documents.ListNames(), 0
 	stopWrites := cluster.RepeatInBackground(1, 20*time.Millisecond, func(ctx context.Context, _ int) {
 		// A refused write changes nothing, and the audit is under test.

@@ -60,7 +60,9 @@ func TestFifteenOfFortyPeersAreDestroyedInThreeWaves(t *testing.T) {
 	documents := testcluster.GenerateDocuments("papers/", 300, 3000)
 	maps.Copy(documents, testcluster.GenerateDocuments("scans/", 60, 200_000))
 	cluster.PutDocuments(documents)
-	waitForGroups(cluster, "every document is protected", func(status *protocol.GroupStatus) bool { return status.Parity.UnprotectedCount == 0 })
+	waitForGroups(cluster, "every document is protected", func(status *protocol.GroupStatus) bool {
+		return status.Parity.UnprotectedCount+status.Parity.UndispersedCount == 0
+	})
 	cluster.WaitForHandoffs(1, documents.ListNames()...)
 
 	var destroyed []*testcluster.Peer
@@ -87,7 +89,7 @@ func TestFifteenOfFortyPeersAreDestroyedInThreeWaves(t *testing.T) {
 		t.Logf("every document was read, and %d were deleted, within %s", deleteCount, time.Since(start))
 		cluster.WaitForFullStrength()
 		waitForGroups(cluster, "no record names a destroyed peer", func(status *protocol.GroupStatus) bool {
-			return status.Parity.UnprotectedCount+status.Parity.DegradedStripeCount == 0 &&
+			return status.Parity.UnprotectedCount+status.Parity.UndispersedCount+status.Parity.DegradedStripeCount == 0 &&
 				!slices.ContainsFunc(status.Holders, func(load protocol.HolderLoad) bool {
 					return load.ObjectCount+load.ParityCount > 0 && isDestroyed(cluster.GetPeer(load.Holder))
 				})

@@ -30,7 +30,7 @@ func TestEveryDocumentSurvivesTheLossOfItsMajorityAndItsHolder(t *testing.T) {
 	cluster.WaitForHandoffs(1, documents.ListNames()...)
 	cluster.PauseRotation()
 	status := waitForGroupStatus(cluster, "every document survives two holders", func(status *protocol.GroupStatus) bool {
-		return status.Parity.UnprotectedCount == 0 && status.Parity.ToleratedLossCount >= 2 && status.PendingTransferCount == 0
+		return status.Parity.UnprotectedCount+status.Parity.UndispersedCount == 0 && status.Parity.ToleratedLossCount >= 2 && status.PendingTransferCount == 0
 	})
 	slices.SortFunc(status.Holders, func(left, right protocol.HolderLoad) int { return int(right.ObjectCount - left.ObjectCount) })
 	lostCount := status.Holders[0].ObjectCount + status.Holders[1].ObjectCount

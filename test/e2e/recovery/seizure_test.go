@@ -123,7 +123,7 @@ func TestRecoverRestoresGroupZeroBesideASleepingHolder(t *testing.T) {
 	r.WaitForHandoffs(1, r.documents.ListNames()...)
 	r.PauseRotation()
 	status := waitForGroupStatus(r.Cluster, "every document survives two holders", func(status *protocol.GroupStatus) bool {
-		return status.Parity.UnprotectedCount == 0 && status.Parity.ToleratedLossCount >= 2 && status.PendingTransferCount == 0
+		return status.Parity.UnprotectedCount+status.Parity.UndispersedCount == 0 && status.Parity.ToleratedLossCount >= 2 && status.PendingTransferCount == 0
 	})
 	slices.SortFunc(status.Holders, func(left, right protocol.HolderLoad) int { return int(right.ObjectCount - left.ObjectCount) })
 	r.seized, r.asleep = append([]*testcluster.Peer{r.GetPeer(status.Holders[0].Holder)}, r.GetWitnesses(0)[1:]...), []*testcluster.Peer{r.GetPeer(status.Holders[1].Holder)}

@@ -43,12 +43,17 @@ func (m shardMap) admitsMove(shards, moved shardSet, receiver protocol.PeerID, t
 }
 
 // AdmitsHandoff reports whether each stripe of shard keeps a remaining tolerance of target and an available one of 1 if receiver gets that shard.
-// With a target of 0 it checks only for a remaining tolerance of 1. A stripe that is not established protects nothing yet, and so restricts only its own rows.
+// With a target of 0 it checks only for a remaining tolerance of 1.
+// A stripe that is not established keeps a document only from a receiver whose loss alone would destroy it, such as its encoder.
 func (g Guard) AdmitsHandoff(shard *records.Object, receiver protocol.PeerID, target int, unapplied Moves) bool {
 	moved := getShardBit(shard.Label.Object)
 	for s := range g.table.IterateStripesOf(shard) {
+		stripeTarget := max(target, 1)
 		if !s.IsEstablished && !shard.Label.Object.IsParity() {
-			continue
+			stripeTarget = 1
+		}
+		if g.findFirstEncoder(s) == receiver && g.table.ledger.Transfers.FindHandoffReceiver(shard) != receiver {
+			return false
 		}
 		m := g.projectShards(s, g.table.mapShards(s), receiver)
 		for _, move := range unapplied[s.ID] {
@@ -60,16 +65,28 @@ func (g Guard) AdmitsHandoff(shard *records.Object, receiver protocol.PeerID, ta
 			continue
 		}
 		m.moveShards(moved, g.table.records.GetHolder(shard))
-		if !m.admitsMove(m.remaining, moved, receiver, max(target, 1)) || target > 0 && !m.admitsMove(m.available, moved, receiver, 1) {
+		if !m.admitsMove(m.remaining, moved, receiver, stripeTarget) || target > 0 && !m.admitsMove(m.available, moved, receiver, 1) {
 			return false
 		}
 	}
 	return true
 }
 
+// findFirstEncoder returns the peer that is computing all rows of s, or zero if s has them. Its commit may precede that of a handoff.
+func (g Guard) findFirstEncoder(s *Stripe) protocol.PeerID {
+	if s.IsEncoded {
+		return 0
+	}
+	if pending := g.table.ledger.Transfers.FindTransfer(s.Created); pending != nil {
+		return pending.Receiver
+	}
+	return 0
+}
+
 // ListRefusedReceivers returns, in ID order, the peers for which AdmitsHandoff is false.
 func (g Guard) ListRefusedReceivers(shard *records.Object, target int, unapplied Moves) (refused []protocol.PeerID) {
 	for s := range g.table.IterateStripesOf(shard) {
+		refused = append(refused, g.findFirstEncoder(s))
 		for other := range g.table.IterateShards(s) {
 			refused = append(refused, g.table.records.GetHolder(other), g.table.ledger.Transfers.FindHandoffReceiver(other))
 		}

@@ -15,12 +15,19 @@ func (t *Table) HasEstablishedStripe(document *records.Object) bool {
 	return false
 }
 
-// SurvivesAnyHolder reports whether a document is protected: an established stripe gives it an available tolerance of at least 1.
+// SurvivesAnyHolder reports whether a document is protected: a stripe gives it an available tolerance of at least 1.
 // Every report of that follows this one rule.
+//
+// A stripe counts from the commit of its derivation, in the formats whose entries guard it from then on.
+// A handoff that was prepared before that commit has not been checked against the rows, so it must be harmless too.
 func (t *Table) SurvivesAnyHolder(document *records.Object, excluded Exclusion) bool {
+	g, slot := t.GetGuard(), document.Label.Object.GetSlot()
 	for s := range t.IterateStripesOf(document) {
-		if s.IsEstablished && t.mapShards(s).protectsMember(document.Label.Object.GetSlot(), excluded) {
-			return true
+		if s.IsEstablished || s.IsEncoded && !g.usesFormat1() {
+			recorded := t.mapShards(s)
+			if recorded.protectsMember(slot, excluded) && (s.IsEstablished || g.projectShards(s, recorded, 0).protectsMember(slot, excluded)) {
+				return true
+			}
 		}
 	}
 	return false

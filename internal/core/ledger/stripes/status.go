@@ -13,6 +13,7 @@ type census struct {
 	copies             []records.CopySummary
 	establishedCount   int64
 	protectedCount     int64 // Of those.
+	undispersedCount   int64 // Of the documents that only a stripe which is not established protects.
 	rescuedCount       int64 // Of the unavailable documents that are decodable.
 	toleratedLossCount int
 	// decodableCounts has, by holder, the documents that would decode without any shard on that holder.
@@ -44,7 +45,8 @@ func NewExclusion(holders []protocol.PeerID) Exclusion {
 func (t *Table) CompleteStatus(status *protocol.GroupStatus, includesHolders bool, excluded Exclusion) {
 	counted, parity := takeCensus(t, excluded), &status.Parity
 	parity.StripeCount, parity.RebuiltCount, parity.DerivedByteCount = int64(t.byID.Len()), t.rebuiltCount, t.derivedByteCount
-	parity.UnprotectedCount, parity.WeakCount = status.ObjectCount-counted.protectedCount, counted.establishedCount-counted.protectedCount
+	parity.UnprotectedCount, parity.WeakCount = status.ObjectCount-counted.protectedCount-counted.undispersedCount, counted.establishedCount-counted.protectedCount
+	parity.UndispersedCount = counted.undispersedCount
 	parity.UndecodableCount = t.records.CountUnavailableDocuments(func(holder protocol.PeerID) bool {
 		_, isMarked := t.missingHolders[holder]
 		return isMarked || excluded.HasHolder(holder)
@@ -107,13 +109,13 @@ func (c *census) measureStripe(measured *censusStripe, s *Stripe) {
 	measured.spread = measured.measureSpread(measured.available)
 }
 
-// countMember reads the record of the member in slot only if it is unavailable.
+// countMember reads the record of the member in slot only if it is unavailable, or relies on a stripe that is not established.
 func (c *census) countMember(t *Table, stripe *Stripe, slot protocol.Slot, newest *censusStripe) {
 	column := stripe.getColumn(slot)
 	member := c.copies[column.member]
 	holder, isAvailable := member.Holder, stripe.AvailableMembers.HasSlot(slot) && !c.excluded.HasHolder(member.Holder)
 	mayDecode := member.Damage != protocol.CodeUnrecovered
-	isEstablished, survivesHolder, tolerance := false, false, 0
+	isEstablished, hasNewStripe, survivesHolder, tolerance := false, false, false, 0
 	for index := stripe.index; index != 0; {
 		s, measured := *t.byIndex.GetValue(index), newest
 		if s != stripe {
@@ -122,6 +124,7 @@ func (c *census) countMember(t *Table, stripe *Stripe, slot protocol.Slot, newes
 		}
 		index = s.getColumn(slot).olderStripe
 		survivesHolder = survivesHolder || mayDecode && measured.spread.spareCount >= measured.spread.countShardsOn(holder)
+		hasNewStripe = hasNewStripe || !s.IsEstablished
 		if s.IsEstablished {
 			isEstablished, tolerance = true, max(tolerance, measured.getMemberTolerance(&measured.spread, slot))
 		}
@@ -134,6 +137,10 @@ func (c *census) countMember(t *Table, stripe *Stripe, slot protocol.Slot, newes
 	}
 	if survivesHolder {
 		c.decodableCounts[holder]++
+	}
+	if tolerance < 1 && hasNewStripe && t.SurvivesAnyHolder(t.GetMember(stripe, slot), c.excluded) {
+		c.undispersedCount++
+		return
 	}
 	if isEstablished {
 		c.establishedCount++
