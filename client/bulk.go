@@ -77,7 +77,7 @@ func (c *Client) NewBulkWriter(ctx context.Context) *BulkWriter {
 	}
 }
 
-// NewUnconfirmedBulkWriter returns a BulkWriter whose callbacks report a version that has only one copy. It serves
+// NewUnconfirmedBulkWriter returns a BulkWriter whose callbacks may report a new name while it has only one copy. It serves
 // the commands of this module that read their originals again: they pass each version to a ProtectionWaiter after the last store.
 func (c *Client) NewUnconfirmedBulkWriter(ctx context.Context) *BulkWriter {
 	writer := c.NewBulkWriter(ctx)
@@ -89,12 +89,13 @@ func (c *Client) NewUnconfirmedBulkWriter(ctx context.Context) *BulkWriter {
 // done runs exactly once with the result that Client.Put would return, possibly on another
 // goroutine, and must not call the BulkWriter. If a name is put twice before Flush, either may win.
 func (b *BulkWriter) Put(name string, body io.Reader, options PutOptions, done func(Info, error)) {
-	options.skipsProtection = b.skipsProtection
 	object, weight, err := b.sealDocument(name, body, &options)
 	if err != nil {
 		done(Info{}, wrapError("put", name, err))
 		return
 	}
+	// Versions that commit at once fill their stripes. The commit of a manifest ends its upload, so it cannot be repeated.
+	object.item.IsRepeatable = !object.header.Attributes.Link.IsManifest()
 	for _, ready := range b.addWrite(bulkWrite{b.client.newWrite(b.ctx, object, &options), object, weight, done}) {
 		b.startTransfer(ready)
 	}
@@ -316,7 +317,7 @@ func (b *BulkWriter) reportResults(ended *bulkBatch) {
 
 // confirmWrites updates the result of each write that was applied.
 func (b *BulkWriter) confirmWrites(writes []bulkWrite) {
-	writes = slices.DeleteFunc(slices.Clone(writes), func(w bulkWrite) bool { return w.err != nil })
+	writes = slices.DeleteFunc(slices.Clone(writes), func(w bulkWrite) bool { return w.err != nil || w.isProtected })
 	versions := make([]*committedVersion, len(writes))
 	for index, w := range writes {
 		versions[index] = &committedVersion{info: w.info}

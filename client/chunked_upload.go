@@ -45,8 +45,6 @@ type chunkedUpload struct {
 	storedCount atomic.Int64
 	// generation is that of every chunk. The group refuses a manifest of earlier ones, so a rotation ends the upload.
 	generation KeyGeneration
-	// skipsProtection lets the manifest publish chunks that parity does not protect yet.
-	skipsProtection bool
 
 	mutex sync.Mutex
 	// resumed has the intact chunks of an earlier attempt that this one has not used yet. Each key has Index 0.
@@ -61,7 +59,7 @@ func (c *Client) openUpload(ctx context.Context, document target, options *PutOp
 	case !settings.HasParityFormat: // The witnesses may not know the command.
 		return nil, newNotFinalizedError()
 	}
-	u := &chunkedUpload{client: c, document: document, skipsProtection: options.skipsProtection}
+	u := &chunkedUpload{client: c, document: document}
 	u.command = protocol.OpenUpload{Object: document.id, IdleTimeout: cmp.Or(options.UploadTimeout, defaultUploadTimeout)}
 	if options.ResumeKey != "" {
 		digest := sha256.Sum256(c.keys.SelectByID(document.id).SealName(options.ResumeKey))
@@ -299,7 +297,7 @@ func (c *Client) storeChunkObject(ctx context.Context, chunk *sealedObject, onSe
 }
 
 // protectChunks precedes the manifest, so that a failure leaves the previous version, and a depositor can repeat the store.
-// It follows the last chunk, because a stripe of one chunk costs 11 times its size.
+// It follows the last chunk, because a stripe of one chunk costs 2.75 times its size.
 func (u *chunkedUpload) protectChunks(ctx context.Context, indexes []protocol.ChunkIndex) error {
 	c := u.client
 	listed, _, err := c.listChunks(ctx, u.command.Upload)
@@ -369,10 +367,8 @@ func (u *chunkedUpload) sealManifest(ctx context.Context, object *sealedObject, 
 		object.item.Chunks = append(object.item.Chunks, entry.Index)
 	}
 	slices.Sort(object.item.Chunks)
-	if !u.skipsProtection {
-		if err := u.protectChunks(ctx, object.item.Chunks); err != nil {
-			return nil, err
-		}
+	if err := u.protectChunks(ctx, object.item.Chunks); err != nil {
+		return nil, err
 	}
 	if err := u.confirmChunks(ctx, object.item.Chunks); err != nil {
 		return nil, err

@@ -54,8 +54,9 @@ type PutOptions struct {
 // encrypted, in a temporary file. One above MaxUnchunkedSize streams as chunks instead, which one commit publishes after the last.
 // Concurrent calls for one witness group share a transfer.
 //
-// The version is visible while Put waits for its parity. If its holder fails meanwhile, Put stores it again as a later version,
-// and if it cannot, or the wait exceeds Options.Timeout plus 11 s for each MB, returns the Info and ErrUnconfirmed.
+// The version becomes visible, and ends the previous one, only once it has its parity. If that takes longer than Options.Timeout plus 11 s for each MB,
+// Put returns ErrRefused. In an archive whose upgrade is not finalized, the version is visible during that wait. If its holder fails meanwhile,
+// Put stores it again as a later version, and if it cannot, or the wait fails, returns the Info and ErrUnconfirmed.
 // A large document is stored again only if body is an io.Seeker. Finalize then runs again.
 //
 // A depositor cannot replace a document, and gets ErrDenied. If the document has

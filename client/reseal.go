@@ -293,7 +293,7 @@ func (r *resealer) storeCopy(ctx context.Context, saved *localCopy, replaced Inf
 	}
 	defer file.Close()
 	options := PutOptions{Precondition: RequireRecordedVersion(replaced.Version), ModifiedAt: replaced.ModifiedAt, ExpectedSize: replaced.Size}
-	options.skipsProtection = replaced.Size <= MaxUnchunkedSize // The documents of a wave share stripes, and chunks fill their own.
+	options.skipsProtection = true // The wave waits for its documents together.
 	if options.Evidence, err = saved.readEvidence(file, replaced); err != nil {
 		return replaced, err
 	}

@@ -50,6 +50,7 @@ type leadership struct {
 	repairer    *repairer
 	raiser      *formatRaiser
 	planner     *parityPlanner
+	stager      *stager
 	detector    *absenceDetector
 	disperser   *disperser
 	policy      *policyUpdater
@@ -85,6 +86,7 @@ func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserv
 		monitors:      newMonitorUpdater(shared),
 		uploads:       &uploadCollector{leaderContext: shared, idleSince: s.reactor.GetNow()},
 	}
+	l.stager = newStager(shared, l.planner, l.proposeCommit)
 	s.leaderships[shared.group] = l
 	if s.leadershipObserver != nil {
 		s.leadershipObserver(leader)
@@ -106,6 +108,7 @@ func (l *leadership) HandleTick() {
 	l.detector.handleTick()
 	l.uploads.collectUploads()
 	l.policy.updatePolicy()
+	l.stager.reviewCommits()
 	l.planner.handleTick()
 	l.disperser.handleTick()
 	l.events.expireEvents()
@@ -119,6 +122,7 @@ func (l *leadership) HandleApplied(isConfigurationChange bool) {
 	l.checker.finishChecks()
 	l.supervisor.scheduleWipeNotices()
 	l.planner.handleApplied()
+	l.stager.handleApplied()
 }
 
 // HandleStepDown implements multiraft.LeaderObserver.
@@ -126,6 +130,7 @@ func (l *leadership) HandleStepDown(err *protocol.Error) {
 	l.unregister()
 	l.repairer.releaseChangeSlot()
 	l.checker.failChecks(err)
+	l.stager.failCommits(err)
 	l.monitors.failReplies(err)
 	l.events.stopRecording()
 }
@@ -155,6 +160,8 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 		l.reader.answerConfirmed(reply, func() protocol.Message { return l.planner.completeStatus(l.reader.getGroupStatus(caller, request)) })
 	case *protocol.AwaitProtection:
 		l.reader.answerConfirmed(reply, func() protocol.Message { return l.planner.awaitProtection(request) })
+	case *protocol.GetStagedStore:
+		reply(l.stager.getStagedStore(caller, request))
 	case *protocol.ReportSources:
 		l.detector.reportHolders(caller, request.FailedHolders)
 		l.planner.reportWrongStripes(caller, request.WrongStripes)
@@ -212,11 +219,15 @@ func (l *leadership) executeCommand(caller protocol.Caller, command protocol.Com
 		command = l.leader.GetLedger().GetRecovery().ExtendDelete(*request)
 	case *protocol.Commit:
 		l.detector.recordCommit(request.Transfer)
-		handleResult = func(result protocol.Message) { reply(l.checker.addCommitPoint(result)) }
-		if l.reader.deferCommit(caller, request, handleResult) {
-			return
-		}
-		command = l.leader.GetLedger().GetTransfers().ShortenCommit(request)
+		l.stager.handleCommit(caller, request, reply)
+		return
 	}
 	l.leader.ProposeCommand(caller, command, limit, handleResult)
+}
+
+func (l *leadership) proposeCommit(caller protocol.Caller, command *protocol.Commit, reply replyFunc) {
+	handleResult := func(result protocol.Message) { reply(l.checker.addCommitPoint(result)) }
+	if !l.reader.deferCommit(caller, command, handleResult) {
+		l.leader.ProposeCommand(caller, l.leader.GetLedger().GetTransfers().ShortenCommit(command), maxProposalCount, handleResult)
+	}
 }

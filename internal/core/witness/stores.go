@@ -69,6 +69,7 @@ func (p *placer) prepareStore(caller protocol.Caller, request *protocol.PrepareS
 		}
 		placed := *request
 		placed.Receiver, placed.Token = receiver, p.leader.GetLedger().RenewToken(request.Token)
+		placed.RequiresProtection = p.requiresProtection()
 		placed.Items = p.leader.GetLedger().GetRecovery().RefuseUndecidedItems(request.Items)
 		placed.Items = p.leader.GetLedger().GetCollections().RedactOutdatedItems(placed.Items)
 		p.leader.ProposeCommand(caller, &placed, min(p.getPrepareLimit(), p.leader.GetLedger().GetFreeStoreCount(placed.Token)), reply)
