@@ -9,12 +9,21 @@ import (
 	"custody/internal/protocol"
 )
 
-// storeObjects stores new values of size bytes in distinct objects of one group.
-func (cl *client) storeObjects(objects []protocol.ObjectID, size int64, isConditional bool, done func()) (operations []*operation) {
+// storeObjects stores new values of size bytes in distinct objects of one group: one as Put does, and several as a bulk writer does.
+func (cl *client) storeObjects(objects []protocol.ObjectID, size int64, isConditional bool, done func()) []*operation {
+	return cl.submitStores(objects, size, isConditional, len(objects) > 1, done)
+}
+
+// importObjects stores as a bulk writer does, so that a new name commits before it has parity.
+func (cl *client) importObjects(objects []protocol.ObjectID, size int64, done func()) []*operation {
+	return cl.submitStores(objects, size, false, true, done)
+}
+
+func (cl *client) submitStores(objects []protocol.ObjectID, size int64, isConditional, isBulk bool, done func()) (operations []*operation) {
 	finish, remainingCount := cl.watchOperation(kindStore, done), len(objects)
 	batch := &clientcore.Batch{}
 	for _, object := range objects {
-		op, write := cl.createWrite(object, size, isConditional, func() {
+		op, write := cl.createPublishingWrite(object, size, isConditional, isBulk, manifest{}, func() {
 			if remainingCount--; remainingCount == 0 {
 				finish()
 			}
@@ -34,13 +43,13 @@ func (cl *client) storeObjects(objects []protocol.ObjectID, size int64, isCondit
 }
 
 func (cl *client) createWrite(object protocol.ObjectID, size int64, isConditional bool, done func()) (*operation, *clientcore.Write) {
-	return cl.createPublishingWrite(object, size, isConditional, manifest{}, done)
+	return cl.createPublishingWrite(object, size, isConditional, false, manifest{}, done)
 }
 
-func (cl *client) createPublishingWrite(object protocol.ObjectID, size int64, isConditional bool, published manifest, done func()) (op *operation, write *clientcore.Write) {
+func (cl *client) createPublishingWrite(object protocol.ObjectID, size int64, isConditional, isBulk bool, published manifest, done func()) (op *operation, write *clientcore.Write) {
 	op, precondition := cl.beginWrite(kindStore, object, isConditional)
 	name := protocol.SealedName{}.AppendSegment(append(make([]byte, cl.cluster.namePadding), object[:]...))
-	item := protocol.StoreItem{Object: object, Name: name, Size: size, Digest: op.value.getDigest(), Precondition: precondition}
+	item := protocol.StoreItem{Object: object, Name: name, Size: size, Digest: op.value.getDigest(), Precondition: precondition, IsRepeatable: isBulk}
 	if object.IsChunk() {
 		item.Name = nil
 	} else if len(published.indexes) > 0 {

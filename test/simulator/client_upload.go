@@ -78,7 +78,7 @@ func (cl *client) finishUpload(object protocol.ObjectID, stored manifest, isCond
 	case draw < 0.25:
 		endUpload(done)
 	default:
-		_, write := cl.createPublishingWrite(object, smallObjectSize, isConditional, stored, cl.watchOperation(kindStore, done))
+		_, write := cl.createPublishingWrite(object, smallObjectSize, isConditional, false, stored, cl.watchOperation(kindStore, done))
 		cl.operations.SubmitWrite(write)
 		if draw < 0.4 { // The end competes with the commit.
 			cl.process.Reactor.RunAfter(c.DrawDuration(0, 8*c.Conditions.MaxLatency), func() { endUpload(func() {}) })

@@ -72,6 +72,7 @@ type groupState struct {
 	applied          map[protocol.Position]appliedState
 	prepared         map[protocol.TransferID]protocol.PendingTransfer
 	bootstrapMembers map[protocol.Generation]protocol.Member
+	endedAt          map[protocol.TransferID]time.Duration // Of the stores.
 	// replacedCopies has the records of a generation that continued beside its successor, as of replacedPosition.
 	replacedCopies   map[protocol.ObjectID]protocol.CopyRef
 	replacedPosition protocol.Position
@@ -114,7 +115,7 @@ func newOracle(c *cluster) *oracle {
 		initial.RaiseFormat(c.getInitialFormat())
 		o.groups = append(o.groups, &groupState{
 			ledger: initial, position: route.Position, route: route,
-			applied: map[protocol.Position]appliedState{}, prepared: map[protocol.TransferID]protocol.PendingTransfer{},
+			applied: map[protocol.Position]appliedState{}, prepared: map[protocol.TransferID]protocol.PendingTransfer{}, endedAt: map[protocol.TransferID]time.Duration{},
 			bootstrapMembers: map[protocol.Generation]protocol.Member{},
 		})
 	}
@@ -178,6 +179,11 @@ func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger
 		o.checkRecoveredGroup(state)
 		state.handoffCount = getHandoffCount(applied)
 	}
+	for _, id := range state.pendingIDs {
+		if len(state.prepared[id].Items) > 0 && !applied.IsPending(id) {
+			state.endedAt[id] = o.cluster.GetNow()
+		}
+	}
 	state.pendingIDs = state.pendingIDs[:0]
 	for pending := range applied.IterateTransfers() {
 		state.pendingIDs = append(state.pendingIDs, pending.ID)
@@ -190,6 +196,13 @@ func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger
 		o.cluster.observeStep(stepMembersChanged, h)
 	}
 	o.cluster.observeStep(stepEntryApplied, h)
+}
+
+// wasPendingStore reports whether a store to h has created a copy, and had not ended before since.
+func (s *groupState) wasPendingStore(h *host, ref protocol.CopyRef, since time.Duration) bool {
+	store := s.prepared[ref.Transfer]
+	endedAt, hasEnded := s.endedAt[ref.Transfer]
+	return len(store.Items) > 0 && store.Receiver == h.record.ID && includesObject(&store, ref.Object) && (!hasEnded || endedAt >= since)
 }
 
 func (s *groupState) recordPrepared(pending *protocol.PendingTransfer) {

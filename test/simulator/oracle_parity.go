@@ -192,7 +192,10 @@ func (o *oracle) checkFormerCopies(state *groupState) {
 
 // checkServedColumn checks E6: a shard leaves its holder only if it is current, and only for a client or the encoder of its stripe.
 func (o *oracle) checkServedColumn(h *host, requester protocol.Caller, request *protocol.ColumnRequest, ref protocol.CopyRef, arrivedAt time.Duration) {
-	o.checkServedCopy(h, ref, arrivedAt)
+	// An encoder also gets the copy of a store that had not ended when the request arrived.
+	if requester.Role != protocol.RolePeer || !o.getGroupState(ref.Object).wasPendingStore(h, ref, arrivedAt) {
+		o.checkServedCopy(h, ref, arrivedAt)
+	}
 	prepared := o.getGroupState(ref.Object).prepared[request.Transfer]
 	isPermitted := prepared.Receiver == requester.ID && slices.ContainsFunc(request.Columns, func(column protocol.ColumnRef) bool {
 		return column.Object == ref.Object && slices.Contains(prepared.Stripes, column.Stripe)
