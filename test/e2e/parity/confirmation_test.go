@@ -38,8 +38,19 @@ type confirmationArchive struct {
 
 func startConfirmationArchive(t *testing.T, gatewayArguments ...string) *confirmationArchive {
 	t.Helper()
+	return startArchiveOf(t, "", gatewayArguments...)
+}
+
+// startUnfinalizedArchive has format version 1, in which a version is visible while its write waits for parity.
+func startUnfinalizedArchive(t *testing.T, gatewayArguments ...string) *confirmationArchive {
+	t.Helper()
+	return startArchiveOf(t, harness.BuildRelease(t, "ba9d0474"), gatewayArguments...)
+}
+
+func startArchiveOf(t *testing.T, initBinary string, gatewayArguments ...string) *confirmationArchive {
+	t.Helper()
 	options := harness.GetParityOptions()
-	options.Epoch, options.UsesBreakpoints = 10*time.Minute, true
+	options.Epoch, options.UsesBreakpoints, options.InitBinary = 10*time.Minute, true, initBinary
 	cluster, gateway := harness.StartGatewayWithBucket(t, options, gatewayArguments...)
 	return &confirmationArchive{cluster, t, gateway}
 }
@@ -184,7 +195,7 @@ func startWrite(write func() error) <-chan error {
 
 func TestWriteIsStoredAgainIfItsHolderFailsDuringTheWait(t *testing.T) {
 	t.Parallel()
-	a := startConfirmationArchive(t)
+	a := startUnfinalizedArchive(t)
 	for description, write := range restoringWriters {
 		name, unblock := "bucket/"+description, a.blockParity()
 		result := startWrite(func() error { return write(a, name) })
@@ -201,7 +212,7 @@ func TestWriteIsStoredAgainIfItsHolderFailsDuringTheWait(t *testing.T) {
 func TestImportKeepsTheEvidenceOfAVersionThatItStoresAgain(t *testing.T) {
 	t.Parallel()
 	const name = "bucket/letter"
-	a, inputPath := startConfirmationArchive(t), harness.WriteInputFile(t, "letter", letterText)
+	a, inputPath := startUnfinalizedArchive(t), harness.WriteInputFile(t, "letter", letterText)
 	a.RunCommand("put", name, inputPath, "--profile", harness.InviteProfile(t, a.Cluster, "depositor").Path).ExpectExitCode(0)
 	type deposit struct{ Evidence, Depositor string }
 	expected := harness.RunReportCommand[deposit](t, a.Cluster, 0, "stat", name)
@@ -249,7 +260,7 @@ func TestPutOfALargeFileSendsALostChunkAgain(t *testing.T) {
 
 func TestLargeDocumentIsStoredAgainIfItsManifestIsLost(t *testing.T) {
 	t.Parallel()
-	a, options := startConfirmationArchive(t), chunkedOptions
+	a, options := startUnfinalizedArchive(t), chunkedOptions
 	blockParity := sync.OnceValue(a.blockParity)
 	options.Finalize = func(*client.Attributes) error { // It runs between the parity of the chunks and the commit of the manifest.
 		blockParity()
@@ -267,7 +278,7 @@ func TestLargeDocumentIsStoredAgainIfItsManifestIsLost(t *testing.T) {
 
 func TestWriteSucceedsIfAnotherReplacesOrDeletesItDuringTheWait(t *testing.T) {
 	t.Parallel()
-	a := startConfirmationArchive(t)
+	a := startUnfinalizedArchive(t)
 	a.blockParity()
 	for name, replace := range map[string]func(name string){
 		"bucket/overwritten": func(name string) { harness.PutUnconfirmed(t, a.Client, name, []byte("later")) },
@@ -282,7 +293,7 @@ func TestWriteSucceedsIfAnotherReplacesOrDeletesItDuringTheWait(t *testing.T) {
 
 func TestRetryDoesNotTakeAnUnprotectedVersionForConfirmed(t *testing.T) {
 	t.Parallel()
-	a, ctx := startConfirmationArchive(t, "--timeout", shortTimeout.String()), t.Context()
+	a, ctx := startUnfinalizedArchive(t, "--timeout", shortTimeout.String()), t.Context()
 	harness.CreateCollection(t, a.Cluster, "reports")
 	options := client.Options{Timeout: shortTimeout}
 	archive, token := a.OpenClient(a.GetClientProfilePath(), options), client.NewToken()
@@ -370,8 +381,9 @@ func TestAbsentPeersDoNotWaiveTheWait(t *testing.T) {
 	for _, peer := range absent {
 		cluster.StopPeer(peer)
 	}
-	put := cluster.RunCommand("put", "bucket/put", path, "--json", "--timeout", "5s").ExpectExitCode(5)
-	harness.ExpectOutputText(t, put.Stdout, `"unprotected"`, "absent", "custody status")
+	put := cluster.RunCommand("put", "bucket/put", path, "--json", "--timeout", "5s").ExpectExitCode(4)
+	harness.ExpectOutputText(t, put.Stdout, "the document is unchanged", "absent", "custody status")
+	cluster.RunCommand("stat", "bucket/put").ExpectExitCode(3)
 	imported := cluster.RunCommand("import", filepath.Dir(path), "bucket", "--timeout", "5s").ExpectExitCode(4)
 	harness.ExpectOutputText(t, imported.Stderr, "1 documents are stored, but unprotected", "absent", "custody status")
 	harness.StartEachPeer(cluster, absent)
@@ -386,8 +398,8 @@ func TestRunningClientWaitsOnceParityIsOn(t *testing.T) {
 	testassert.RequireValue(harness.PutText(t.Context(), archive, "bucket/before", letterText, client.PutOptions{}))
 	a.blockParity()
 	a.RunCommand("settings", "set", "parity=on").ExpectExitCode(0)
-	if _, err := harness.PutText(t.Context(), archive, "bucket/after", letterText, client.PutOptions{}); !errors.Is(err, client.ErrUnconfirmed) {
-		t.Errorf("a put without parity returned %v, expected ErrUnconfirmed", err)
+	if _, err := harness.PutText(t.Context(), archive, "bucket/after", letterText, client.PutOptions{}); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("a put without parity returned %v, expected ErrRefused", err)
 	}
 }
 
@@ -410,30 +422,17 @@ func TestBulkWriterFillsItsStripes(t *testing.T) {
 	}
 }
 
-// loseDeposit imports one file as the depositor of a collection, and destroys its holder before its parity.
-func loseDeposit(t *testing.T) (output testcluster.Output, runImport func() testcluster.Output) {
-	a := startConfirmationArchive(t)
+func TestImportOfADepositorNamesTheFilesThatItHasLost(t *testing.T) {
+	t.Parallel()
+	a := startUnfinalizedArchive(t)
 	harness.CreateCollection(t, a.Cluster, "reports")
 	profilePath := harness.InviteToCollections(t, a.Cluster, protocol.RoleDepositor, "reports").Path
-	arguments := []string{"import", filepath.Dir(harness.WriteInputFile(t, "letter", letterText)), "reports", "--profile", profilePath}
-	unblock, command := a.blockParity(), a.NewCommand(arguments...)
+	unblock, command := a.blockParity(), a.NewCommand("import", filepath.Dir(harness.WriteInputFile(t, "letter", letterText)), "reports", "--profile", profilePath)
 	testassert.RequireNoError(t, command.Start())
 	stat := harness.WaitForExitCode(t, a.Cluster, 0, "stat", "--json", "reports/letter")
 	harness.DestroyPeers(a.Cluster, a.GetPeer(testcluster.ParseJSON[struct{ Holder protocol.PeerID }](stat).Holder))
 	unblock()
-	return command.WaitForOutput(), func() testcluster.Output { return a.RunCommand(arguments...) }
-}
-
-func TestImportOfADepositorNamesTheFilesThatItHasLost(t *testing.T) {
-	t.Parallel()
-	output, _ := loseDeposit(t)
-	harness.ExpectOutputText(t, output.ExpectExitCode(4).Stderr, "letter: its holder failed before parity protected it", "keep the file")
-}
-
-func TestKnownIssueDepositorCannotStoreALostDocumentAgain(t *testing.T) {
-	t.Parallel()
-	_, runImport := loseDeposit(t)
-	testassert.ExpectKnownIssue(t, convertOutput(runImport()))
+	harness.ExpectOutputText(t, command.WaitForOutput().ExpectExitCode(4).Stderr, "letter: its holder failed before parity protected it", "keep the file")
 }
 
 func TestCallBeforeTheFirstViewKnowsOfChunksAndParity(t *testing.T) {
