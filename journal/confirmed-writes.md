@@ -1,7 +1,7 @@
 # A write waits for its parity
 
 A store was acknowledged with one copy, and lost with its holder. Now every write of package `client` passes through `protectVersions` before it reports success.
-This is the first of two steps. The version is still committed first, so an overwrite ends the previous version before its own parity exists. A staged commit is to close that.
+This is the first of two steps. The version is still committed first, so an overwrite ends the previous version before its own parity exists. [The staged commit](staged-commit.md) has closed that, and this wait remains for a bulk writer's new names and for archives that are not finalized.
 
 ## Decisions
 

@@ -1,0 +1,36 @@
+# The staged commit
+
+## Problem
+
+[The client's wait](confirmed-writes.md) made a success mean that parity exists. But the version was visible before that, and had already ended its predecessor. So a failed overwrite could lose both,
+and a depositor, or anyone under a hold, could not store a lost document again. [parity.md](../docs/parity.md#staged-stores) has the rules that replace it.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where is a staged version? | A record outside the index of names; only a column of its stripe | A column with a key. A record would have been a member to every measure, census, listing and recovery, and each would have needed an exception. Now only the encoder's two queries and the snapshot know of it. |
+| Who asks for the staging? | The receiver, with a new command; the leader | The leader. The receiver sends the `Commit` that it always sent, so a receiver that restarts, or whose witnesses were restored, takes the same path without further code. |
+| Who decides that a store needs protection? | The leader at the commit; the log | `PrepareStore` has the flag, and `Apply` the rule. A new leader that has not applied the prepare could otherwise pass the commit on unchecked. |
+| What if T1 fails in `Apply`? | Stay pending; refuse | Refuse, and the client repeats. A recovery takes each `Commit` in a survivor's log for the end of its store. |
+| Which shards count for T1? | All; only rows | Only rows. The same entry may overwrite a member of that stripe, and T2 does not see the staged version yet. |
+| How does the client learn why it waits? | Progress frames from the receiver; a query | A query to the leader, after 0.5 s without a reply. It needs no new frame in the transport, and brings the cause for the refusal. |
+| A client that dies | The receiver watches the stream; nothing | Nothing. The outcome is unknown, and either result leaves a protected version. The leader's timeout ends the store. |
+| A hot name | Any order; version order | Version order, for at most 5 s. Without that bound, one version whose parity fits nowhere would block its name. |
+| Chunks in `import` | Publish them unprotected for new names; always wait | Always wait. The client cannot know that the name is new, and a manifest that waited for gigabytes of chunks would exceed any timeout. |
+| Parity is turned off meanwhile | A waiver in the `Commit`; abort | Abort. The client's next attempt is prepared under the new setting. |
+
+The abort of a staged store is withheld for a minute after a common reboot. Restored witnesses may have lost a commit that they had acknowledged, and the receiver's copy would then be the only one.
+
+## A recovery
+
+A new generation closes every pending store, and erases the keys of the staged versions. If a survivor's log has the `Commit`, even unconfirmed, the version keeps its stripe.
+Otherwise its label is an undecided store as before: it is adopted and served, the previous version is kept, and it gets a new stripe.
+
+Keeping those keys would save a version in one more case: most witnesses and the receiver are lost together, and the best survivor lacks exactly the last entry of that store.
+The earlier commit lost that version too. It would need members without records in every path of a recovery, so it is not built.
+
+## Not built
+
+The leader could choose the encoder and the keys in `PrepareStore`, and the receiver's `Commit` could carry the rows. That has two entries instead of five.
+It would be a second kind of derivation, and concurrent writes could not share a stripe.
