@@ -86,7 +86,7 @@ func (i *replicaImage) encodePart(budget int) (encodedSize int) {
 // listRecords requires that encodePart returned true in this event. It omits the replicas that have been deleted.
 func (c *checkpoint) listRecords() (records [][]byte) {
 	for _, image := range slices.DeleteFunc(c.images, func(image *replicaImage) bool { return image.replica.isDeleted }) {
-		records = append(records, encodeRecord(image.writes...))
+		records, image.writes = append(records, encodeRecord(image.writes...)), nil // Only one snapshot at a time is in memory twice.
 	}
 	if selected := c.monitorStore.selectCheckpointRecords(); len(selected) > 0 {
 		records = append(records, protocol.Encode(&protocol.WitnessRecord{MonitorRecords: selected}))

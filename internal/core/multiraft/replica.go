@@ -56,8 +56,8 @@ type Replica struct {
 	lastLeaderTime reactor.Instant
 	election       *electionTimer
 
-	snapshot        incomingSnapshot
-	receivedMachine statemachine.StateMachine // The decoded data of the snapshot that Raft is processing.
+	snapshot incomingSnapshot
+	received receivedSnapshot // Set while Raft processes its message.
 
 	check  restart.Check
 	poller *poller
@@ -274,9 +274,9 @@ func (r *Replica) appendToStorage(message *raftpb.Message) {
 	snapshot := message.GetSnapshot()
 	if snapshot != nil {
 		if r.machine == nil {
-			r.host.writer.postponeCheckpoint(len(snapshot.GetData()))
+			r.host.writer.postponeCheckpoint(len(r.received.encoded))
 		}
-		r.installMachine(r.receivedMachine, snapshot.GetMetadata().GetTerm())
+		r.installMachine(r.received.machine, snapshot.GetMetadata().GetTerm())
 		r.unapplied = nil // Its tests belong to the replaced state machine.
 		r.host.table.Routes.MergeGroupConfig(r.getGroupConfig())
 	}
@@ -287,7 +287,9 @@ func (r *Replica) appendToStorage(message *raftpb.Message) {
 	switch last := len(r.unsyncedResponses) - 1; {
 	case needsWrite && r.machine != nil:
 		write := r.newWrite(message.GetEntries())
-		write.Snapshot, write.SnapshotTerm = snapshot.GetData(), snapshot.GetMetadata().GetTerm()
+		if snapshot != nil {
+			write.Snapshot, write.SnapshotTerm = r.received.encoded, snapshot.GetMetadata().GetTerm()
+		}
 		r.submitWrite(write, message.GetResponses())
 	case last >= 0:
 		r.unsyncedResponses[last] = append(r.unsyncedResponses[last], message.GetResponses()...)

@@ -27,6 +27,12 @@ type incomingSnapshot struct {
 	waiting    map[int]*protocol.SnapshotChunk // By offset: the chunks that have overtaken another.
 }
 
+// receivedSnapshot bypasses Raft, which would clone the data of a snapshot at each look at its metadata.
+type receivedSnapshot struct {
+	machine statemachine.StateMachine
+	encoded []byte
+}
+
 func (h *Host) handleSnapshotChunk(request reactor.Request, chunk *protocol.SnapshotChunk) {
 	replica := h.replicas[chunk.Group]
 	if replica != nil && !replica.acceptsPeer(request.Caller.ID) {
@@ -93,9 +99,9 @@ func (r *Replica) stepSnapshot(complete *incomingSnapshot) error {
 		return protocol.NewError(protocol.CodeInvalid, "snapshot of group %d at index %d does not match its message", received.GetGroupConfig().Group, index)
 	}
 	message.Snapshot.Metadata.ConfState = newConfState(received.GetGroupConfig())
-	r.receivedMachine, message.Snapshot.Data = received, slices.Concat(complete.decoded...)
+	r.received, complete.decoded = receivedSnapshot{received, slices.Concat(complete.decoded...)}, nil
 	r.stepMessage(complete.sender, message)
-	r.processReadies() // If Raft accepts the snapshot, this installs receivedMachine.
-	r.receivedMachine = nil
+	r.processReadies() // If Raft accepts the snapshot, this installs it.
+	r.received = receivedSnapshot{}
 	return nil
 }
