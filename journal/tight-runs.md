@@ -7,3 +7,4 @@ Does the archive keep every promise at 30 peers for each core, through churn, a 
 Is every overwrite and every document of the departed peers read back? One machine cannot show it: among a few hundred peers most connections are open, and at full scale nearly every exchange needs a handshake.
 
 Run 1 asks the smaller question on 12 machines: what do the processors do at that density, beside a virtual network that runs on the same cores?
+It left the first question open: 720 peers have 64 groups, so their repairs after a split are not paced, their directory is small, and a fifth of their connections are open already.
