@@ -60,6 +60,9 @@ func (cl *client) createPublishingWrite(object protocol.ObjectID, size int64, is
 		if err == nil {
 			cl.lastSeen[object] = versionedValue{version, op.value}
 		}
+		if write.IsProtected() {
+			cl.cluster.oracle.checkProtectedWrite(op, version)
+		}
 		cl.endOperation(op, err)
 		done()
 	}

@@ -32,7 +32,7 @@ var withoutTimelineIDs = []mutation{
 }
 
 var mutations = slices.Concat(
-	formatMutations, holderMutations, ledgerMutations, multiraftMutations, paritySeedMutations, placementMutations, recoveryMutations, repairMutations, routingMutations, stripeMutations, toleranceMutations, uploadMutations, witnessMutations,
+	formatMutations, holderMutations, ledgerMutations, multiraftMutations, paritySeedMutations, placementMutations, recoveryMutations, repairMutations, routingMutations, stagingMutations, stripeMutations, toleranceMutations, uploadMutations, witnessMutations,
 )
 
 func TestEachMutationMatchesTheSourceOnce(t *testing.T) {

@@ -55,7 +55,8 @@ type oracle struct {
 	// That may be a restored one, so lower versions may be kept although they have ended.
 	unprovenBelow protocol.Version
 
-	parity parityOracle
+	parity  parityOracle
+	staging stagingOracle
 }
 
 // groupState is the newest state that any replica of a group has applied.
@@ -175,6 +176,7 @@ func (o *oracle) advanceGroup(h *host, state *groupState, applied *ledger.Ledger
 	o.observeDeletes()
 	o.observeStripes(state)
 	o.observeTolerance(state)
+	o.observeStaging(state)
 	if state.position.GetGeneration() > 0 {
 		o.checkRecoveredGroup(state)
 		state.handoffCount = getHandoffCount(applied)
@@ -294,6 +296,7 @@ func (o *oracle) checkCommit(object *objectState, record *protocol.Record) {
 			object.overwrittenAt = state.position
 		}
 		o.storedValues[getValue(label.Digest)] = true
+		o.staging.commits = append(o.staging.commits, storeCommit{label, object.exists})
 		c.recordEvent("store committed", "copy", label.GetRef(), "holder", h)
 	case !object.exists || label.Version != previous.Version || label.Digest != previous.Digest || label.Transfer <= previous.Transfer:
 		c.failRun("copy %+v became current after %+v was overwritten, deleted or handed off", label.GetRef(), previous.GetRef())
@@ -406,6 +409,7 @@ func (o *oracle) checkSend(from *simnet.Process, to protocol.PeerID, envelope pr
 	if c.Logger.Enabled(context.Background(), slog.LevelDebug) {
 		c.Logger.Debug("send", "from", from.Caller.ID, "to", to, "message", describeMessage(message))
 	}
+	o.observeStagingMessage(message)
 	if page, isPage := message.(*protocol.CopyPage); isPage && c.hostsByID[to] != nil { // A leader offers these to itself, without a message.
 		for _, listed := range page.Copies {
 			if key := getCopyKey(listed.Label.GetRef()); !o.verifiedCopies[key] {
