@@ -30,7 +30,7 @@ const (
 // scopeRules has every request that a client other than an administrator may send.
 var scopeRules = map[string]scopeRule{
 	"Ping": scopeUnrelated, "GroupRequest": scopeUnrelated, "Splice": scopeUnrelated, "DialBack": scopeUnrelated,
-	"FindRetiredPeers": scopeUnrelated, "Abort": scopeUnrelated, "ReportSources": scopeUnrelated,
+	"FindRetiredPeers": scopeUnrelated, "Abort": scopeUnrelated, "GetStagedStore": scopeUnrelated, "ReportSources": scopeUnrelated,
 
 	"Locate": scopeNamed, "ConfirmRead": scopeNamed, "ReadReplica": scopeNamed, "GetRecord": scopeNamed, "GetStripes": scopeNamed,
 	"ReadRequest": scopeNamed, "ReadBatchRequest": scopeNamed, "ColumnRequest": scopeNamed, "VerifyCopies": scopeNamed,

@@ -374,6 +374,7 @@ func TestImportStoresAgainWhatIsLostBeforeItsProtection(t *testing.T) {
 	holder, names := harness.FindLargestHolder(cluster, documents)
 	harness.KillAndRevokePeers(cluster, holder)
 	documents[names[0]] = []byte("a colleague's version")
+	testassert.RequireNoError(t, cluster.Client.Delete(t.Context(), names[0], client.DeleteOptions{})) // Only a new name commits without parity.
 	harness.PutUnconfirmed(t, cluster.Client, names[0], documents[names[0]])
 	testassert.RequireNoError(t, cluster.Client.Delete(t.Context(), names[1], client.DeleteOptions{}))
 	delete(documents, names[1])
