@@ -42,8 +42,8 @@ func (cl *client) submitStores(objects []protocol.ObjectID, size int64, isCondit
 	return operations
 }
 
-func (cl *client) createWrite(object protocol.ObjectID, size int64, isConditional bool, done func()) (*operation, *clientcore.Write) {
-	return cl.createPublishingWrite(object, size, isConditional, false, manifest{}, done)
+func (cl *client) createWrite(object protocol.ObjectID, size int64, done func()) (*operation, *clientcore.Write) {
+	return cl.createPublishingWrite(object, size, false, false, manifest{}, done)
 }
 
 func (cl *client) createPublishingWrite(object protocol.ObjectID, size int64, isConditional, isBulk bool, published manifest, done func()) (op *operation, write *clientcore.Write) {

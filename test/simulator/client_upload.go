@@ -49,7 +49,7 @@ func (cl *client) storeChunks(upload protocol.ChunkPrefix, done func(stored mani
 	operations := make([]*operation, 1+random.IntN(maxUploadChunkCount))
 	firstIndex, remainingCount := random.IntN(protocol.SlotCount), len(operations)
 	for offset := range operations {
-		op, write := cl.createWrite(upload.GetChunkID(protocol.ChunkIndex(firstIndex+offset)), smallObjectSize, false, func() {
+		op, write := cl.createWrite(upload.GetChunkID(protocol.ChunkIndex(firstIndex+offset)), smallObjectSize, func() {
 			if remainingCount--; remainingCount > 0 {
 				return
 			}

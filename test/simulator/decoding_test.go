@@ -26,7 +26,7 @@ func (c *cluster) loadDispersedStripes() {
 	c.setRotationPaused(true)
 	c.RunFor(2 * time.Second) // The client must know the settings, or it would mix the classes.
 	c.runOperations(len(c.objects), func(cl *client, index int, done func()) {
-		cl.storeObjects(c.objects[index:index+1], smallObjectSize, false, done)
+		cl.importObjects(c.objects[index:index+1], smallObjectSize, done)
 	})
 	c.waitForFullProtection(3)
 	c.RunFor(5 * time.Second)

@@ -294,7 +294,7 @@ func TestBulkLoadGoesBeforeItsEncodingForHalfAnEpoch(t *testing.T) {
 		c.loadObjectsByClass(smallObjectSize)
 		derivationCount, startedAt := c.countDerivations(), c.GetNow()
 		for *derivationCount == 0 && c.GetNow()-startedAt < c.epoch {
-			c.assertResult(c.storeFirstObject(), resultOK)
+			c.reimportFirstObject()
 		}
 		delay := c.GetNow() - startedAt
 		c.assertTrue(delay > c.epoch/3 && delay < 2*c.epoch/3, "the first derivation starts after %s of stores, expected half of the epoch of %s", delay, c.epoch)

@@ -36,7 +36,7 @@ func (c *cluster) pollDispersal(timeout time.Duration, objects ...protocol.Objec
 // waitForFirstEncoder stores objects, and returns the peer that has reached a step in their encoding. It holds none of them.
 func (c *cluster) waitForFirstEncoder(reached step, objects []protocol.ObjectID) *host {
 	c.RunFor(10 * time.Second)
-	c.runOperations(1, func(cl *client, _ int, done func()) { cl.storeObjects(objects, smallObjectSize, false, done) })
+	c.runOperations(1, func(cl *client, _ int, done func()) { cl.importObjects(objects, smallObjectSize, done) })
 	c.holdMessages(func(from, to *host, message protocol.Message) bool {
 		return isDerivationOffer(from, to, message) && slices.ContainsFunc(objects, func(id protocol.ObjectID) bool { return c.getHolder(id) == to })
 	})
@@ -214,7 +214,7 @@ func TestSmallDocumentsDoNotWaitForALargeOneWhoseParityFitsNowhere(t *testing.T)
 			if index == 0 {
 				size = 4 << 20
 			}
-			cl.storeObjects(c.objects[index:index+1], size, false, done)
+			cl.importObjects(c.objects[index:index+1], size, done)
 		})
 		c.awaitProtection(c.objects...)
 		c.passMessages()
@@ -224,7 +224,7 @@ func TestSmallDocumentsDoNotWaitForALargeOneWhoseParityFitsNowhere(t *testing.T)
 	})
 }
 
-// Each encoding that includes the first document meets an overwrite of it.
+// Each encoding that includes the first document meets a replacement of it.
 func TestFrequentlyOverwrittenDocumentStarvesNoOther(t *testing.T) {
 	t.Parallel()
 	runScript(t, awaitedShape, func(c *cluster) {
@@ -237,7 +237,7 @@ func TestFrequentlyOverwrittenDocumentStarvesNoOther(t *testing.T) {
 			c.awaitProtection(c.objects...)
 			c.RunFor(300 * time.Millisecond)
 			if c.oracle.groups[0].ledger.GetRecords().FindObject(c.objects[0]).Stripe != 0 {
-				c.assertResult(c.storeFirstObject(), resultOK)
+				c.reimportFirstObject()
 				deliverCommits()
 			}
 		}

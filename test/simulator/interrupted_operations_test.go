@@ -13,7 +13,7 @@ import (
 func (c *cluster) startFirstWrite() (op *operation, write *clientcore.Write) {
 	cl := c.clients[0]
 	cl.process.Run(func() {
-		op, write = cl.createWrite(c.objects[0], smallObjectSize, false, func() {})
+		op, write = cl.createWrite(c.objects[0], smallObjectSize, func() {})
 		cl.operations.SubmitWrite(write)
 	})
 	return op, write
@@ -37,8 +37,8 @@ func TestWriteAbandonedBeforeItsStreamIsNotSent(t *testing.T) {
 	size.objectCount = 2
 	runPausedScript(t, size, func(c *cluster) {
 		cl, previous := c.clients[0], c.assertResult(c.readFirstObject(), resultOK)
-		abandoned, abandonedWrite := cl.createWrite(c.objects[0], smallObjectSize, false, func() {})
-		other, otherWrite := cl.createWrite(c.objects[1], smallObjectSize, false, func() {})
+		abandoned, abandonedWrite := cl.createWrite(c.objects[0], smallObjectSize, func() {})
+		other, otherWrite := cl.createWrite(c.objects[1], smallObjectSize, func() {})
 		batch := &clientcore.Batch{}
 		c.assertTrue(batch.TryAdd(abandonedWrite) && batch.TryAdd(otherWrite), "the batch refused one of two writes")
 		c.holdMessages(isGroupRequest[*protocol.PrepareStore])

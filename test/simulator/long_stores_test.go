@@ -116,7 +116,7 @@ func TestObjectsThatFitOnNoPeerFailNoOtherOfTheirBatch(t *testing.T) {
 				if index%90 == 7 {
 					objectSize, expectedResult = largeSize, resultRefused
 				}
-				op, write := cl.createWrite(object, objectSize, false, func() {})
+				op, write := cl.createWrite(object, objectSize, func() {})
 				expected[op] = expectedResult
 				c.assertTrue(batch.TryAdd(write), "write %d does not fit in the batch", index)
 			}

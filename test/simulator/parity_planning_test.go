@@ -19,12 +19,19 @@ func (c *cluster) awaitProtection(objects ...protocol.ObjectID) *protocol.Protec
 	return reply
 }
 
+// storeObjectAt stores as a bulk writer does, so a new name has no parity yet.
 func (c *cluster) storeObjectAt(index int) {
 	var op *operation
 	c.runOperations(1, func(cl *client, _ int, done func()) {
-		op = cl.storeObjects(c.objects[index:index+1], smallObjectSize, false, done)[0]
+		op = cl.importObjects(c.objects[index:index+1], smallObjectSize, done)[0]
 	})
 	c.assertResult(op, resultOK)
+}
+
+// reimportFirstObject replaces a version by one that has no parity, which an overwrite cannot do.
+func (c *cluster) reimportFirstObject() {
+	c.deleteObjects(c.objects[0])
+	c.storeObjectAt(0)
 }
 
 func (c *cluster) deleteObjects(objects ...protocol.ObjectID) {
@@ -65,7 +72,7 @@ func TestPartialStripeWaitsForFurtherStoresForAtMostHalfAnEpoch(t *testing.T) {
 		for index := 0; len(c.listStripes()) == 0; index++ {
 			c.assertTrue(c.GetNow()-start <= c.epoch/2+time.Minute, "no stripe exists %s after the first store", c.GetNow()-start)
 			c.runOperations(1, func(cl *client, _ int, done func()) {
-				cl.storeObjects(c.objects[index:index+1], 4*budgetObjectSize, false, done)
+				cl.importObjects(c.objects[index:index+1], 4*budgetObjectSize, done)
 			})
 			c.RunFor(50 * time.Second)
 		}
@@ -178,7 +185,7 @@ func TestDocumentWhoseParityFitsNowhereBlocksNoOther(t *testing.T) {
 		for _, h := range c.hosts {
 			h.disk.quota = 6 * largeObjectSize
 		}
-		c.runOperations(1, func(cl *client, _ int, done func()) { cl.storeObjects(c.objects[:1], 3*largeObjectSize, false, done) })
+		c.runOperations(1, func(cl *client, _ int, done func()) { cl.importObjects(c.objects[:1], 3*largeObjectSize, done) })
 		c.RunFor(2 * c.epoch)
 		obstacle := c.awaitProtection(c.objects[0]).Obstacle
 		c.assertTrue(obstacle == protocol.ObstacleNoSpace && c.queryParityStatus().Obstacle == obstacle, "the large document has obstacle %d, expected a lack of space", obstacle)

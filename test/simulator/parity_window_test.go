@@ -2,14 +2,12 @@ package simulator
 
 import (
 	"flag"
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/protocol"
-	"custody/test/testassert"
 )
 
 var measuresWindows = flag.Bool("protection-windows", false, "run TestProtectionWindows, which prints figures and takes minutes")
@@ -128,12 +126,13 @@ func TestOrdinaryWritesAreProtectedWithinSeconds(t *testing.T) {
 	})
 }
 
-func TestFrequentlyOverwrittenDocumentCausesFewDerivations(t *testing.T) {
+func TestFrequentlyOverwrittenDocumentCausesOneDerivationForEachWrite(t *testing.T) {
 	t.Parallel()
 	runScript(t, windowShape, func(c *cluster) {
 		c.loadProtectedDocuments(smallObjectSize)
 		figures := c.measureWindows(writeLoad{meanInterval: 100 * time.Millisecond, duration: time.Minute, documentSize: smallObjectSize, hotCount: 1})
-		c.assertTrue(figures.writeCount >= 50 && figures.derivationCount <= 5, "%d writes caused %d derivations, expected at least 50 and at most 5", figures.writeCount, figures.derivationCount)
+		c.assertTrue(figures.writeCount >= 25 && figures.derivationCount <= figures.writeCount+5,
+			"%d writes caused %d derivations, expected at least 25 writes, and at most 5 derivations beside their own", figures.writeCount, figures.derivationCount)
 	})
 }
 
@@ -167,20 +166,15 @@ func TestConfirmedVersionSurvivesItsHolder(t *testing.T) {
 	})
 }
 
-func TestKnownIssueUnconfirmedOverwriteLosesThePreviousVersion(t *testing.T) {
+func TestOverwriteSurvivesItsHolderWithoutItsClient(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runScript(t, windowShape, func(c *cluster) {
 		c.loadProtectedDocuments(smallObjectSize)
-		c.assertResult(c.storeFirstObject(), resultOK) // Its client fails before it could store it again.
+		store := c.assertResult(c.storeFirstObject(), resultOK) // Its client neither waits for parity nor stores it again.
 		c.getHolder(c.objects[0]).destroyHost()
 		c.RunFor(c.epoch)
-		if read := c.readFirstObject(); read.result != resultOK {
-			c.assertResult(read, resultRefused)
-			violation = fmt.Errorf("an epoch after the loss of the new holder, neither version is readable: the read has the result %q", read.result)
-		}
+		c.assertFirstObjectIs(store.value)
 	})
-	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestProtectionWindows(t *testing.T) {

@@ -69,7 +69,7 @@ func (c *cluster) loadObjectsByClass(size int64) {
 		}
 		var operations []*operation
 		c.runOperations(min(len(batches), len(c.objects)/c.groupCount), func(cl *client, index int, done func()) {
-			operations = append(operations, cl.storeObjects(batches[index], size, false, done)...)
+			operations = append(operations, cl.importObjects(batches[index], size, done)...)
 		})
 		for _, op := range operations {
 			c.assertResult(op, resultOK)

@@ -255,7 +255,7 @@ func TestCopyThatFitsNowhereDoesNotKeepItsBatch(t *testing.T) {
 		c.runOperations(1, func(cl *client, _ int, done func()) {
 			batch := &clientcore.Batch{}
 			for index, object := range c.objects {
-				_, write := cl.createWrite(object, map[bool]int64{true: 3_000_000, false: 2000}[index == 0], false, func() {})
+				_, write := cl.createWrite(object, map[bool]int64{true: 3_000_000, false: 2000}[index == 0], func() {})
 				c.assertTrue(batch.TryAdd(write), "object %d does not fit in the batch", index)
 			}
 			cl.operations.StoreBatch(batch, done)

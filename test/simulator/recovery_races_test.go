@@ -298,7 +298,7 @@ func TestStoreThatStreamsAcrossARecoveryLeavesNoCopy(t *testing.T) {
 	runPausedScript(t, getRepeatedRecoveryShape(), func(c *cluster) {
 		writer := c.startClient(protocol.RoleWriter)
 		writer.process.Run(func() {
-			_, write := writer.createWrite(c.objects[0], 200<<20, false, func() {})
+			_, write := writer.createWrite(c.objects[0], 200<<20, func() {})
 			writer.operations.SubmitWrite(write)
 		})
 		c.RunFor(3 * time.Second)

@@ -93,11 +93,11 @@ func (c *cluster) runOperations(count int, start func(cl *client, index int, don
 	}
 }
 
-// loadObjects stores every object, in one batch per group.
+// loadObjects imports every object, in one batch per group.
 func (c *cluster) loadObjects(size int64) {
 	var operations []*operation
 	c.runOperations(min(c.groupCount, len(c.objects)), func(cl *client, index int, done func()) {
-		operations = append(operations, cl.storeObjects(c.listGroupObjects(index, protocol.MaxBatchCount), size, false, done)...)
+		operations = append(operations, cl.importObjects(c.listGroupObjects(index, protocol.MaxBatchCount), size, done)...)
 	})
 	if index := slices.IndexFunc(operations, func(op *operation) bool { return op.result != resultOK }); index >= 0 {
 		c.failRun("a store without faults did not succeed: %+v", *operations[index])
