@@ -30,6 +30,20 @@ Otherwise its label is an undecided store as before: it is adopted and served, t
 Keeping those keys would save a version in one more case: most witnesses and the receiver are lost together, and the best survivor lacks exactly the last entry of that store.
 The earlier commit lost that version too. It would need members without records in every path of a recovery, so it is not built.
 
+## Bulk commands
+
+4,000 files of 4 KB, 24 peers and 4 groups on one loaded machine, one run each, before the stripes of few documents were cut into columns.
+
+| Command | With the client's wait | Staged | Members of a new stripe |
+|---|---|---|---|
+| `import` of new names | 1.1 s | 1.1 s | 8, as before |
+| `import --overwrite` | 2.3 s | 3.4 s | 1.1 instead of 8 |
+| A depositor's `import` | 1.2 s | 1.7 s | 1.1 instead of 8 |
+| `collection rotate-key` | 15 s | 25 s | About 1 instead of 8 |
+
+A batch has one class, so its staged versions cannot share a stripe with each other. The next compaction merges those stripes.
+I let the leader hold a staged batch for up to 2 s until four classes were waiting. That gave only 1.6 to 1.7 members, because `import` reads one class after another and its few transfers are spread over the groups. It was not kept.
+
 ## Not built
 
 The leader could choose the encoder and the keys in `PrepareStore`, and the receiver's `Commit` could carry the rows. That has two entries instead of five.
