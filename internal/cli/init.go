@@ -77,7 +77,7 @@ instead of peers, for 'custody host'.`,
 
 func addParityFlag(flags *pflag.FlagSet, parity *admin.Parity) {
 	*parity = admin.ParityOn
-	flags.Var(parity, "parity", "protect documents against the loss of their holders, for 2 to 3 times the storage")
+	flags.Var(parity, "parity", "protect documents against the loss of their holders, for 2 to 4 times the storage")
 }
 
 func addArchiveFlags(command *cobra.Command, spec *admin.ArchiveSpec, defaultEpoch time.Duration, defaultGroupCount int) {

@@ -193,7 +193,7 @@ func TestKnownIssueEncoderWhoseUplinkSlowsDownKeepsItsParity(t *testing.T) {
 		c.RunFor(10 * time.Second)
 		c.loadObjects(1 << 20)
 		encoder, _ := c.waitForEncoderStep(stepKeysWriting)
-		encoder.uplink.rate = 32 << 10
+		encoder.uplink.rate = 8 << 10
 		c.pollProtection(5*time.Second, c.objects...)
 		c.assertSurvivesAnyDisk(c.objects...)
 		violation = catchViolation("an established stripe", func() { c.pollDispersal(2*time.Minute, c.objects...) })

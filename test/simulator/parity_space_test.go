@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -236,19 +235,16 @@ func TestLoneWritesShareStripesOnceSpaceIsShort(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLoneWritesTakeTwelveTimesTheirSize(t *testing.T) {
+func TestLoneWritesTakeAtMostFourTimesTheirSize(t *testing.T) {
 	t.Parallel()
-	var violation error
 	size := spaceShape
 	size.objectCount, size.epoch = 32, 10*time.Minute
 	runOneSeed(t, size, func(c *cluster) {
 		c.confirmEachWrite()
 		c.RunFor(time.Minute)
-		if ratio := c.measureUsedShare(float64(len(c.objects)) * spaceDocumentSize); ratio > 4 {
-			violation = fmt.Errorf("the disks have %.1f times the documents' bytes, expected at most 4", ratio)
-		}
+		ratio := c.measureUsedShare(float64(len(c.objects)) * spaceDocumentSize)
+		c.assertTrue(ratio <= 4, "the disks have %.1f times the documents' bytes, expected at most 4", ratio)
 	})
-	testassert.ExpectKnownIssue(t, violation)
 }
 
 // confirmEachWrite stores the documents one at a time, and waits for the parity of each.

@@ -1,13 +1,11 @@
 package simulator
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"custody/internal/protocol"
-	"custody/test/testassert"
 )
 
 const (
@@ -73,12 +71,11 @@ func TestImportToSlowDisksSucceedsAndYieldsToAnEvacuation(t *testing.T) {
 	})
 }
 
-// A single write gets its own stripe, so one encoder writes 11 times its size, and every row is then written again elsewhere.
-func TestKnownIssueSingleWritesToSlowDisksWaitTooLongForParity(t *testing.T) {
+// A single write gets its own stripe, so one encoder writes 2.75 times its size, and every row is then written again elsewhere.
+func TestSingleWritesToSlowDisksAreConfirmedInTime(t *testing.T) {
 	t.Parallel()
 	// A client with the default timeout reports a write as unconfirmed after confirmationTimeout.
 	const writerCount, documentSize, confirmationTimeout = 6, 8_000_000, 41 * time.Second
-	var violation error
 	runOneSeed(t, slowImportShape, func(c *cluster) {
 		c.links.isUnlimited = true
 		c.storeLargeDocuments(c.objects[:residentObjectCount], slowDiskDocumentSize)
@@ -109,9 +106,6 @@ func TestKnownIssueSingleWritesToSlowDisksWaitTooLongForParity(t *testing.T) {
 		}
 		c.RunFor(150 * time.Second)
 		t.Logf("%d writes have started, and the longest wait for parity is %s", len(c.objects)-residentObjectCount-len(objects), longestWait)
-		if longestWait > confirmationTimeout {
-			violation = fmt.Errorf("a write has waited %s for its parity, expected at most %s", longestWait, confirmationTimeout)
-		}
+		c.assertTrue(longestWait <= confirmationTimeout, "a write has waited %s for its parity, expected at most %s", longestWait, confirmationTimeout)
 	})
-	testassert.ExpectKnownIssue(t, violation)
 }

@@ -41,7 +41,7 @@ func (b Budget) GetPause(readSize int64) time.Duration {
 }
 
 // Allowance is a token bucket for the parity of documents that do not wait for others to fill their stripes. A stripe of one
-// document has 11 times its bytes until it is replaced. The bucket has the size and the rate of a Budget, and its zero value is full.
+// document has 2.75 times its bytes as parity until it is replaced. The bucket has the size and the rate of a Budget, and its zero value is full.
 type Allowance struct {
 	spentSize int64
 	spentAt   time.Duration

@@ -58,7 +58,7 @@ func packStripes(documents []Document, kind JobKind, maxMemberCount int) (jobs [
 			firstOpenIndexes[document.getSlot()] = index + 1
 		}
 	}
-	return jobs
+	return splitStripes(jobs)
 }
 
 // interleaveClasses spreads the documents of each class evenly over turnCount turns, so that no class is left over at the end.

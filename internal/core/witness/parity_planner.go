@@ -242,7 +242,7 @@ func (p *parityPlanner) planWork() {
 	p.deriver.replaceJobs(plan.Jobs)
 }
 
-// getMinMergedCount returns repairplan.Group.MinMergedCount. A write that waits gets a stripe of its own, with 11 times its bytes.
+// getMinMergedCount returns repairplan.Group.MinMergedCount. A write that waits gets a stripe of its own, with 2.75 times its bytes as parity.
 // Those must not fill the archive until the next compaction, so they are merged sooner as the space for new stripes runs out.
 func (p *parityPlanner) getMinMergedCount() int {
 	switch share := p.deriver.getUsedShare() / placement.MaxStoredShare; {
@@ -319,7 +319,7 @@ func (p *parityPlanner) describeDocument(source *records.Object) repairplan.Docu
 }
 
 func (p *parityPlanner) describeCopy(label protocol.Label, holder protocol.PeerID) repairplan.Document {
-	return repairplan.Document{Copy: label.GetRef(), Size: label.Size, Holder: holder}
+	return repairplan.Document{Copy: label.GetRef(), Size: label.Size, Holder: holder, MayBeCut: p.leader.GetLedger().GetFormat() >= protocol.FormatTolerance}
 }
 
 // listNewDocuments holds documents back while stores keep arriving, for at most half an epoch, so that their stripes fill with similar sizes.

@@ -51,7 +51,7 @@ func applyKeystream(key protocol.MemberKey, input []byte) []byte {
 	return output
 }
 
-// decodeColumns returns every object, and the columns of each stripe for each number of columns that it may have.
+// decodeColumns returns every object, and the columns of each stripe for each number of columns and pieces that it may have.
 // The 8 or more parity objects of a complete stripe determine its columns by themselves.
 func (e evidence) decodeColumns() (columns [][]byte) {
 	stripes := map[protocol.StripeID][]protocol.ObjectID{}
@@ -66,12 +66,27 @@ func (e evidence) decodeColumns() (columns [][]byte) {
 		for slot := range protocol.Slot(min(len(rows), protocol.MaxColumnCount)) {
 			// One further byte keeps the reader from comparing a digest.
 			stripe.Columns = append(stripe.Columns, parity.Column{Slot: slot, Key: &key, Size: stripe.Length + 1})
+			var decoded [][]byte
 			for index := 0; len(stripe.Columns) >= protocol.MinColumnCount && index < len(stripe.Columns); index++ {
-				columns = append(columns, applyKeystream(key, e.decodeColumn(*stripe, protocol.Slot(index), rows)))
+				decoded = append(decoded, applyKeystream(key, e.decodeColumn(*stripe, protocol.Slot(index), rows)))
+			}
+			for pieceCount := 1; pieceCount <= protocol.MinColumnCount; pieceCount++ {
+				for pieces := range slices.Chunk(decoded, pieceCount) {
+					columns = append(columns, joinPieces(pieces))
+				}
 			}
 		}
 	}
 	return columns
+}
+
+func joinPieces(pieces [][]byte) (joined []byte) {
+	for index := range pieces[0] {
+		for _, piece := range pieces {
+			joined = append(joined, piece[index])
+		}
+	}
+	return joined
 }
 
 func (e evidence) decodeColumn(stripe parity.Stripe, slot protocol.Slot, rows []protocol.ObjectID) []byte {
