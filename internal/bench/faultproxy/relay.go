@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"golang.org/x/time/rate"
+
+	"custody/internal/network/transport"
 )
 
 const (
@@ -39,7 +41,8 @@ func (n *Network) relayConnection(accepted *net.TCPConn, target netip.AddrPort) 
 		_ = n.waitUntilUnblocked(ctx, caller.host, target.Addr())
 		return
 	}
-	dialed, err := new(net.Dialer).DialTCP(ctx, "tcp", netip.AddrPortFrom(caller.host, 0), target)
+	// A port that is bound before the connect must be unused for every destination, and many archives on one machine exhaust those.
+	dialed, err := (&net.Dialer{Control: transport.DeferPortSelection}).DialTCP(ctx, "tcp", netip.AddrPortFrom(caller.host, 0), target)
 	if err != nil {
 		return
 	}

@@ -143,7 +143,7 @@ func (e *Endpoint) newDialer(address string) *net.Dialer {
 	if !source.IsUnspecified() && source.Is4() == target.Is4() && source.IsLoopback() == target.IsLoopback() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
 		dialer.Control = func(network, address string, raw syscall.RawConn) error {
-			return errors.Join(deferPortSelection(network, address, raw), e.applySegmentLimit(network, address, raw))
+			return errors.Join(DeferPortSelection(network, address, raw), e.applySegmentLimit(network, address, raw))
 		}
 	}
 	return dialer

@@ -13,5 +13,5 @@ func (s *socket) setRetransmissionTimeout(timeout time.Duration) {
 	s.setOption(unix.TCP_RXT_CONNDROPTIME, int(timeout.Seconds()))
 }
 
-// deferPortSelection does nothing, because only Linux has such an option.
-func deferPortSelection(string, string, syscall.RawConn) error { return nil }
+// DeferPortSelection does nothing, because only Linux has such an option.
+func DeferPortSelection(string, string, syscall.RawConn) error { return nil }

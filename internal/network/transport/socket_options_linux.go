@@ -13,8 +13,8 @@ func (s *socket) setRetransmissionTimeout(timeout time.Duration) {
 	s.setOption(unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
 
-// deferPortSelection lets connections from one bound IP address to different destinations share a source port.
-func deferPortSelection(_, _ string, raw syscall.RawConn) error {
+// DeferPortSelection lets connections from one bound IP address to different destinations share a source port.
+func DeferPortSelection(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 	})

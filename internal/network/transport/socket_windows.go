@@ -31,5 +31,5 @@ func (s *socket) setRetransmissionTimeout(timeout time.Duration) {
 // limitUnsentBytes does nothing, because Windows has no such option.
 func (s *socket) limitUnsentBytes(int) {}
 
-// deferPortSelection does nothing, because only Linux has such an option.
-func deferPortSelection(string, string, syscall.RawConn) error { return nil }
+// DeferPortSelection does nothing, because only Linux has such an option.
+func DeferPortSelection(string, string, syscall.RawConn) error { return nil }
