@@ -146,7 +146,7 @@ func TestDangerSendsDocumentsToAFatalReceiver(t *testing.T) {
 			return left.node.Holder.GetStatus().OverdueCount - right.node.Holder.GetStatus().OverdueCount
 		})
 		holder.process.Run(func() { holder.node.SetState(protocol.PeerDanger) })
-		c.waitForCondition(time.Minute, "the peer in danger has no document", func() bool { return c.countDocumentsOn(holder) == 0 })
+		c.waitForCondition(10*time.Second, "the peer in danger has no document", func() bool { return c.countDocumentsOn(holder) == 0 })
 	})
 }
 

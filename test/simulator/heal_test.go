@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
 	"custody/test/testassert"
@@ -119,4 +120,34 @@ func TestStormReleasesWitnessesAtOnceAndSpreadsTheirSuccessors(t *testing.T) {
 		c.waitForCondition(30*time.Second, "every group has a successor", func() bool { return countShortGroups() == 0 })
 	})
 	testassert.RequireNoError(t, result.Err)
+}
+
+// A heal delivers the offers of the whole split at once. Their senders have given up, so each keeps its reservation until that expires.
+func TestAbandonedOffersDelayNoWrite(t *testing.T) {
+	t.Parallel()
+	runScript(t, repairShape, func(c *cluster) {
+		c.freezeFullStripes()
+		sender, refusedCount := c.getLeader(), 0
+		receivers := c.drawHolders(c.peerCount - c.witnessCount)
+		for _, receiver := range receivers {
+			sender.process.Run(func() {
+				for range 50 {
+					offer := &protocol.Offer{Purpose: protocol.PurposeRotation, ObjectCount: 1, ByteCount: smallObjectSize}
+					reactor.Call(sender.process.Reactor, receiver.record.ID, offer, time.Second, func(_ *protocol.LoadReport, err error) {
+						if protocol.GetCode(err) == protocol.CodeOverloaded {
+							refusedCount++
+						}
+					})
+				}
+			})
+		}
+		c.RunFor(time.Second)
+		c.assertTrue(refusedCount >= len(receivers), "%d offers were refused, expected that all %d receivers are busy", refusedCount, len(receivers))
+		startedAt := c.GetNow()
+		c.assertResult(c.storeFirstObject(), resultOK)
+		c.waitForCondition(3*time.Second, "the new version is protected and its parity is dispersed", func() bool {
+			return c.getStripeTable().HasEstablishedStripe(c.oracle.groups[0].ledger.GetRecords().FindObject(c.objects[0]))
+		})
+		c.assertTrue(c.GetNow()-startedAt < 5*time.Second, "the write took %s, expected less than the lifetime of a reservation", c.GetNow()-startedAt)
+	})
 }

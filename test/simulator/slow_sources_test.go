@@ -59,3 +59,46 @@ func TestEncoderAbandonsASlowSourceAfterTheFirstRange(t *testing.T) {
 		source.pace = 0
 	})
 }
+
+// With fewer than half of the requests answered, the encoder has no pace by which it could call the others slow.
+func TestEncoderReplacesSilentSourcesThatAreTheMajority(t *testing.T) {
+	t.Parallel()
+	runEncodedScript(t, smallObjectSize, func(c *cluster) {
+		damaged := c.startRebuild()
+		encoder, _ := c.waitForEncoderStep(stepDerivationStarted)
+		var silent []*host
+		for _, row := range c.listRows()[:6] {
+			silent = append(silent, c.hostsByID[row.Holder])
+		}
+		c.cutLinksOf(encoder, slices.DeleteFunc(silent, func(h *host) bool { return h == encoder })...)
+		c.waitForRebuiltCopy(connectionTimeout, damaged)
+	})
+}
+
+// A delete or overwrite waits for the derivation that has its stripe, whichever other stripes that has.
+func TestStripeWithoutEnoughSourcesDelaysNoOtherOfItsDerivation(t *testing.T) {
+	t.Parallel()
+	runOneSeed(t, shape{Parity: true, peerCount: 60, witnessCount: 5, groupCount: 1, objectCount: 256, clientCount: 1, epoch: 10 * time.Second}, func(c *cluster) {
+		c.loadFullStripes(smallObjectSize)
+		c.RunFor(7 * c.epoch) // Each stripe gets other holders.
+		c.setRotationPaused(true)
+		c.RunFor(c.epoch)
+		for _, holder := range c.drawHolders(12) {
+			holder.crashPeer(true)
+			c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{holder.record.ID}})
+		}
+		var encoder *host
+		var transfer protocol.TransferID
+		var ids []protocol.StripeID
+		for len(ids) < 4 {
+			encoder, transfer = c.waitForEncoderStep(stepDerivationStarted)
+			ids = slices.Compact(slices.Clone(c.oracle.groups[0].ledger.GetTransfers().FindTransfer(transfer).Stripes))
+		}
+		silent := slices.DeleteFunc(c.listShardHolders(c.getStripeTable().FindStripe(ids[0])), func(h *host) bool { return h == encoder || !h.isRunning() })
+		c.cutLinksOf(encoder, silent[7:]...)
+		c.cutLinksOf(encoder, silent[0])
+		derivedSize := c.getCommittedParityStatus().DerivedByteCount
+		c.waitForCondition(10*time.Second, "the derivation has ended", func() bool { return !c.oracle.groups[0].ledger.IsPending(transfer) })
+		c.assertTrue(c.getCommittedParityStatus().DerivedByteCount > derivedSize, "the derivation has committed nothing")
+	})
+}

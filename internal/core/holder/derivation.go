@@ -20,6 +20,11 @@ const (
 	// A source is slow if it needs slowSourceFactor times as long as the median one, and more than minSlowSourceDuration, which covers a new connection.
 	slowSourceFactor      = 2
 	minSlowSourceDuration = 1500 * time.Millisecond
+	// A stream to a sleeping peer stalls for half a minute, so the holder of a request is pinged after each sourcePingInterval.
+	// It is silent if sourcePingTimeout passes without an answer, or maxSourcePingCount of them in a row if no stripe can do without it.
+	sourcePingInterval = time.Second
+	sourcePingTimeout  = 2 * time.Second
+	maxSourcePingCount = 3
 )
 
 // sourceRetryDelays separate the rounds in which no source has sent anything.
@@ -37,10 +42,11 @@ type derivation struct {
 	transfer protocol.TransferID
 	allJobs  []protocol.DerivationJob
 
-	writer         DerivationWriter // Nil until ReceiveBytes.
-	jobs           []*stripeJob     // Those that had not ended at the start of the round.
-	idleRoundCount int              // The consecutive rounds in which no column has arrived.
-	hasLostHolder  bool             // In this round.
+	writer            DerivationWriter // Nil until ReceiveBytes.
+	jobs              []*stripeJob     // Those that had not ended at the start of the round.
+	hasComputedStripe bool
+	idleRoundCount    int  // The consecutive rounds in which no column has arrived.
+	hasLostHolder     bool // In this round.
 	// The latest request with which half of those of a round had succeeded. medianSize is zero before the first.
 	medianDuration time.Duration
 	medianSize     int64
@@ -86,7 +92,10 @@ func (d *derivation) ReceiveBytes(done func(verified []protocol.Label, err error
 }
 
 func (d *derivation) startRound() {
-	d.jobs = slices.DeleteFunc(d.jobs, func(job *stripeJob) bool { return job.isEnded || !job.updateSources() })
+	// The commit of the computed stripes does not wait for a holder that the group has marked. A later derivation tries that one.
+	d.jobs = slices.DeleteFunc(d.jobs, func(job *stripeJob) bool {
+		return job.isEnded || !job.updateSources() || d.hasComputedStripe && job.offset == 0 && slices.ContainsFunc(job.sources, (*sourceShard).isDoubted)
+	})
 	if d.isInterrupted || len(d.jobs) == 0 {
 		d.finishRounds()
 		return
@@ -110,6 +119,8 @@ func (d *derivation) fetchSources(requests []*sourceRequest, done func()) {
 				running = slices.DeleteFunc(running, func(other *sourceRequest) bool { return other == request })
 				timeout.Stop()
 				request.paceTimer.Stop()
+				request.pingTimer.Stop()
+				request.isEnded = true
 				if !d.isInterrupted && d.recordColumns(request, columns) {
 					if completedCount++; completedCount == (len(requests)+1)/2 {
 						d.medianDuration, d.medianSize = d.reactor.GetNow()-request.startedAt, request.getSize()
@@ -120,6 +131,7 @@ func (d *derivation) fetchSources(requests []*sourceRequest, done func()) {
 			})
 			timeout, d.cancelFetches = d.reactor.RunAfter(fetchTimeout, request.cancel), append(d.cancelFetches, request.cancel)
 			request.paceTimer = d.reactor.NewTimer(request.cancelIfReplaceable)
+			request.pingTimer = d.reactor.RunAfter(d.reactor.ScaleTimeout(sourcePingInterval), func() { d.pingSource(request) })
 			d.setPaceTimers(request)
 		}
 		if len(running) == 0 {
@@ -140,6 +152,27 @@ func (d *derivation) setPaceTimers(requests ...*sourceRequest) {
 		limit := max(time.Duration(slowSourceFactor*sizeRatio*float64(d.medianDuration)), d.reactor.ScaleTimeout(minSlowSourceDuration))
 		request.paceTimer.Reset(max(request.startedAt+limit-d.reactor.GetNow(), 0))
 	}
+}
+
+// pingSource cancels a request whose holder is silent. The stripes that need that holder then fail, and no longer delay the commit of the others.
+func (d *derivation) pingSource(request *sourceRequest) {
+	if request.Holder == d.reactor.Self {
+		return
+	}
+	reactor.Call(d.reactor, request.Holder, &protocol.Ping{}, d.reactor.ScalePeerTimeout(request.Holder, sourcePingTimeout), func(_ protocol.Message, err error) {
+		if request.failedPingCount++; protocol.GetCode(err) != protocol.CodeUnreachable {
+			request.failedPingCount = 0
+		}
+		isDispensable := func(job *stripeJob) bool { return !job.isEnded && job.hasSourcesWithout(request.Holder) }
+		switch {
+		case request.isEnded && !request.isOutpaced:
+		case request.failedPingCount >= maxSourcePingCount, request.failedPingCount > 0 && (d.hasComputedStripe || slices.ContainsFunc(d.jobs, isDispensable)):
+			d.penalizeHolder(request.Holder, maxPenalty)
+			request.cancel()
+		case !request.isEnded:
+			request.pingTimer.Reset(d.reactor.ScaleTimeout(sourcePingInterval))
+		}
+	})
 }
 
 // recordColumns reports whether the holder has sent any column.
@@ -170,18 +203,18 @@ func (d *derivation) recordColumns(request *sourceRequest, columns []FetchedColu
 	if hasFailed && request.isOutpaced {
 		markSlowHolder(d.jobs, request.Holder)
 	} else if hasFailed && !hasSent {
-		d.penalizeHolder(request.Holder)
+		d.penalizeHolder(request.Holder, penaltyUnreachable)
 	}
 	return hasSent
 }
 
 // penalizeHolder also covers the later stripes, each of which would otherwise wait for the same timeout.
-func (d *derivation) penalizeHolder(holder protocol.PeerID) {
+func (d *derivation) penalizeHolder(holder protocol.PeerID, added penalty) {
 	d.hasLostHolder = true
 	for _, job := range d.jobs {
 		for _, shard := range job.shards {
 			if shard.Holder == holder && shard.bytes == nil {
-				shard.penalty += penaltyUnreachable
+				shard.penalty += added
 			}
 		}
 	}
@@ -218,6 +251,7 @@ func (d *derivation) recordRange(job *stripeJob, result RangeResult) {
 	case result.Err == nil:
 		job.offset += job.getRangeLength()
 		job.isEnded = job.offset == job.Stripe.Length
+		d.hasComputedStripe = d.hasComputedStripe || job.isEnded
 	case result.IsStripeWrong:
 		d.reactor.Logger.Error("the parity of a stripe does not match its members", "group", d.group, "stripe", job.Stripe.ID)
 		d.report.WrongStripes = appendDistinct(d.report.WrongStripes, job.Stripe.ID)

@@ -129,6 +129,8 @@ func (j *stripeJob) updateSources() bool {
 
 func (s *sourceShard) isExcluded() bool { return s.penalty+s.resultPenalty >= maxPenalty }
 
+func (s *sourceShard) isDoubted() bool { return s.IsUnavailable && s.bytes == nil }
+
 // getCost counts the group's doubt about a shard like one failure to reach it.
 func (s *sourceShard) getCost() penalty {
 	switch cost := s.penalty + s.resultPenalty; {
@@ -160,6 +162,12 @@ func (j *stripeJob) needsPendingSources() bool {
 		return other.bytes != nil || other.getCost() >= penaltyUnreachable || slices.ContainsFunc(pending, func(source *sourceShard) bool { return source.Holder == other.Holder })
 	})
 	return j.offset > 0 || len(replacements) < len(pending) || slices.ContainsFunc(pending, (*sourceShard).isSlow)
+}
+
+// hasSourcesWithout reports whether the job has enough shards of no doubt beside those on holder.
+func (j *stripeJob) hasSourcesWithout(holder protocol.PeerID) bool {
+	others := slices.DeleteFunc(slices.Clone(j.shards), func(shard *sourceShard) bool { return shard.Holder == holder || shard.getCost() >= penaltyUnreachable })
+	return len(others) >= j.getSourceCount()
 }
 
 func (s *sourceShard) isSlow() bool { return s.slowHolder == s.Holder && s.bytes == nil }
@@ -203,6 +211,10 @@ type sourceRequest struct {
 	cancel     func()
 	paceTimer  *reactor.Timer // Runs cancelIfReplaceable.
 	isOutpaced bool           // That has cancelled the request.
+
+	pingTimer       *reactor.Timer // Runs derivation.pingSource.
+	failedPingCount int            // In a row.
+	isEnded         bool
 }
 
 func (r *sourceRequest) cancelIfReplaceable() {

@@ -169,24 +169,29 @@ func (s *runningSearch) startNextOffer() {
 	candidate, offer := s.Candidates[0], s.Offer
 	offer.ShareLimit = progress.chooseShareLimit(s.Candidates, offer.ShareLimit)
 	s.Candidates, s.asked, s.pending = s.Candidates[1:], append(s.asked, candidate.ID), append(s.pending, candidate)
+	// An offer is pending while it waits for a dial slot too, or every search would queue one for the same silent peer.
+	endOffer := s.History.recordOffer(candidate.ID)
 	// A starved sender gets no reply, so its latency does not show the overload. Only the slots then bound its hedges.
 	// Those of an evacuation are exempt, because a peer in danger must not wait for a slot on an open connection.
 	isHedge := len(s.pending) > 1 && offer.Purpose != protocol.PurposeEvacuation
 	if s.isUrgent() || !isHedge && (candidate.hasDeclined() || s.Reactor.IsConnected(candidate.ID)) {
-		s.sendOffer(candidate, &offer, func() {})
+		s.sendOffer(candidate, &offer, endOffer)
 		return
 	}
 	s.waitingCount++
 	s.History.enqueueDial(s.Reactor, func(releaseSlot func()) {
 		s.waitingCount--
-		s.sendOffer(candidate, &offer, releaseSlot)
+		s.sendOffer(candidate, &offer, func() {
+			endOffer()
+			releaseSlot()
+		})
 	})
 }
 
-func (s *runningSearch) sendOffer(candidate Candidate, offer *protocol.Offer, releaseSlot func()) {
+func (s *runningSearch) sendOffer(candidate Candidate, offer *protocol.Offer, endOffer func()) {
 	r := s.Reactor
 	if s.done == nil {
-		releaseSlot()
+		endOffer()
 		return
 	}
 	if s.acceptedCount == 0 {
@@ -198,10 +203,8 @@ func (s *runningSearch) sendOffer(candidate Candidate, offer *protocol.Offer, re
 		offer.SenderLatency = r.GetLatency()
 	}
 	timeout := max(s.startedAt+r.ScaleTimeout(searchTimeout)-r.GetNow(), r.ScaleTimeout(minOfferTimeout))
-	endOffer := s.History.recordOffer(candidate.ID)
 	reactor.Call(r, candidate.ID, offer, timeout, func(report *protocol.LoadReport, err error) {
 		endOffer()
-		releaseSlot()
 		s.pending = slices.DeleteFunc(s.pending, func(c Candidate) bool { return c.ID == candidate.ID })
 		switch {
 		case s.done != nil:
