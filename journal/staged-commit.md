@@ -14,7 +14,7 @@ and a depositor, or anyone under a hold, could not store a lost document again. 
 | Who decides that a store needs protection? | The leader at the commit; the log | `PrepareStore` has the flag, and `Apply` the rule. A new leader that has not applied the prepare could otherwise pass the commit on unchecked. |
 | What if T1 fails in `Apply`? | Stay pending; refuse | Refuse, and the client repeats. A recovery takes each `Commit` in a survivor's log for the end of its store. |
 | Which shards count for T1? | All; only rows | Only rows. The same entry may overwrite a member of that stripe, and T2 does not see the staged version yet. |
-| How does the client learn why it waits? | Progress frames from the receiver; a query | A query to the leader, after 0.5 s without a reply. It needs no new frame in the transport, and brings the cause for the refusal. |
+| How does the client learn why it waits? | Progress frames from the receiver; a query | Both. I first built only a query to the leader, which brings the cause of a refusal. [The connection timed out nevertheless](bugs/socket-timeout-ends-a-staged-store.md), and released clients cannot ask. |
 | A client that dies | The receiver watches the stream; nothing | Nothing. The outcome is unknown, and either result leaves a protected version. The leader's timeout ends the store. |
 | A hot name | Any order; version order | Version order, for at most 5 s. Without that bound, one version whose parity fits nowhere would block its name. |
 | Chunks in `import` | Publish them unprotected for new names; always wait | Always wait. The client cannot know that the name is new, and a manifest that waited for gigabytes of chunks would exceed any timeout. |

@@ -104,6 +104,15 @@ func (t *incomingTransfer) Interrupt() {
 	}
 }
 
+func (t *incomingTransfer) ReportProgress(done func()) {
+	t.steps <- func() {
+		if t.header.AcceptsProgressReports {
+			t.exchange.SendProgressReport()
+		}
+		t.peer.host.Run(done)
+	}
+}
+
 func (t *incomingTransfer) Finish(reply protocol.Message) {
 	t.steps <- func() {
 		t.isFinished = true

@@ -112,7 +112,7 @@ func (cl *client) SendObjects(receiver protocol.PeerID, header *protocol.StreamH
 }
 
 // GetByteCount implements operation.Exchange.
-func (u *upload) GetByteCount() int64 { return u.sentBytes }
+func (u *upload) GetByteCount() int64 { return u.sentBytes + u.reportCount }
 
 // WithholdObject implements operation.Upload.
 func (u *upload) WithholdObject(index int) bool {

@@ -100,6 +100,8 @@ type IncomingStream interface {
 	// WriteKeys makes the bytes and keys of the verified objects durable and readable.
 	// After a failure some copies may be readable, so the holder treats all of them as present.
 	WriteKeys(history protocol.TimelineID, done func(error))
+	// ReportProgress restarts the timeouts of a sender that awaits the reply. It may follow WriteKeys.
+	ReportProgress(done func())
 	// Finish sends the final reply, an Outcome or an Error. It discards the bytes unless WriteKeys was called.
 	Finish(reply protocol.Message)
 }

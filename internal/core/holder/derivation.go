@@ -324,6 +324,9 @@ func (d *derivation) WriteKeys(history protocol.TimelineID, done func(error)) {
 	})
 }
 
+// ReportProgress implements IncomingStream. A derivation has no sender.
+func (d *derivation) ReportProgress(done func()) { done() }
+
 // Finish implements IncomingStream.
 func (d *derivation) Finish(reply protocol.Message) {
 	if failure, hasFailed := reply.(*protocol.Error); hasFailed {

@@ -33,9 +33,8 @@ type monitor struct {
 	timer        *reactor.Timer
 	// onBlocked is optional. It runs whenever the peer answers a ping although the exchange makes no progress.
 	onBlocked func()
-	// stallErr, unless nil, is the known cause of the lack of progress. extension is the part of stallTimeout that was added for it.
-	stallErr  error
-	extension time.Duration
+	// stallErr, unless nil, is the known cause of the lack of progress.
+	stallErr error
 
 	byteCount                        int64
 	startedAt, checkedAt, progressAt reactor.Instant
@@ -94,10 +93,6 @@ func (m *monitor) probePeer() {
 			m.onBlocked()
 		}
 	})
-}
-
-func (m *monitor) extendTimeout(extension time.Duration) {
-	m.stallTimeout, m.extension = m.stallTimeout+extension, m.extension+extension
 }
 
 func (m *monitor) cancelStalledExchange(defaultCause error) {

@@ -1,10 +1,7 @@
 package operation
 
 import (
-	"time"
-
 	"custody/internal/core/routing"
-	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -22,12 +19,11 @@ func (e *UnprotectedError) Unwrap() error {
 	return protocol.NewError(protocol.CodeOverloaded, "%v", e)
 }
 
-// stagingWatch tells a receiver that waits for the parity of a store from one that hangs.
+// stagingWatch finds out whether a silent receiver waits for the parity of a store, and why.
 type stagingWatch struct {
 	store    *store
 	monitor  *monitor
 	transfer protocol.TransferID
-	size     int64 // Of the streamed objects.
 	isAsking bool
 }
 
@@ -41,12 +37,6 @@ func (w *stagingWatch) askLeader() {
 	routing.Call(s.client.router, s.group, &protocol.GetStagedStore{Transfer: w.transfer}, s.getResolutionTimeout(), func(staged *protocol.StagedStore, err error) {
 		if w.isAsking = false; err != nil || !m.timer.IsRunning() {
 			return
-		}
-		if m.stallErr == nil { // The encoder needs the same bytes, over the receiver's uplink.
-			m.extendTimeout(time.Duration(w.size) * timing.ParityDurationPerByte)
-		}
-		if !s.hasBeenStaged {
-			s.hasBeenStaged, s.retrier.deadline = true, s.retrier.deadline+m.extension
 		}
 		m.stallErr = &UnprotectedError{staged.Obstacle}
 		if staged.Obstacle == protocol.ObstacleNoSpace { // Neither time nor another receiver would help.

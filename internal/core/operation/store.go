@@ -57,7 +57,6 @@ type store struct {
 	endHandlers        []func()
 	isRunning          bool
 	hasMetHungReceiver bool
-	hasBeenStaged      bool            // The first wait for parity extends the deadline.
 	hasCompletedStream bool            // The first one extends the deadline, so that a superseded write of any size is repeated once.
 	declinedDuration   time.Duration   // Of the run's declined streams. It extends the deadline, but permits no further decline.
 	startedAt          reactor.Instant // Of the run.
@@ -230,7 +229,7 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 		if w.isRunning() {
 			w.doubtingStore, w.labelIndex, w.since, w.needsRenewal = s, len(bodies), new(s.command.Token.Since), true
 		}
-		bodies, watch.size = append(bodies, w.body), watch.size+w.item.Size
+		bodies = append(bodies, w.body)
 		header.Labels = append(header.Labels, protocol.Label{
 			Object: w.item.Object, Transfer: prepared.Transfer, Version: protocol.Version(prepared.Transfer), Size: w.item.Size, Digest: w.item.Digest,
 		})
@@ -297,7 +296,7 @@ func (s *store) handleOutcome(receiver protocol.PeerID, outcome *protocol.Outcom
 // in a store, because a second such receiver suggests that all disks are slow, and then waiting is faster.
 func (s *store) leaveHungReceiver(m *monitor) {
 	r := s.client.reactor
-	if idle := r.GetNow() - m.progressAt; !s.hasMetHungReceiver && idle > r.ScaleTimeout(hungReceiverTimeout)+m.getProgressDuration()+m.extension {
+	if idle := r.GetNow() - m.progressAt; !s.hasMetHungReceiver && idle > r.ScaleTimeout(hungReceiverTimeout)+m.getProgressDuration() {
 		s.hasMetHungReceiver = true
 		m.cancelStalledExchange(protocol.NewError(protocol.CodeUnreachable, "peer %s stored nothing for %s", m.ping.peer, idle.Round(time.Second)))
 	}
@@ -310,7 +309,7 @@ func (s *store) handleStreamFailure(receiver protocol.PeerID, cause error, progr
 	_, isUnprotected := errors.AsType[*UnprotectedError](cause)
 	if protocol.GetCode(cause) == protocol.CodeOverloaded && !isUnprotected && s.client.reactor.GetNow()-s.startedAt < maxBusyTimeoutCount*s.client.writeTimeout {
 		s.restartTimeout()
-	} else if s.failureCount++; s.failureCount <= maxExtensionCount {
+	} else if s.failureCount++; s.failureCount <= maxExtensionCount && !isUnprotected { // A wait for parity counts as progress only once.
 		s.retrier.deadline += progressDuration
 	}
 	s.upload, s.command.Avoid = nil, limitAvoidedPeers(append(s.command.Avoid, receiver))

@@ -25,11 +25,18 @@ func (s *Stream) EnableProgressReports() {
 }
 
 func (s *Stream) reportProgress() {
-	if s.nextReportAt.IsZero() || s.sentReportCount == maxReportCount || time.Now().Before(s.nextReportAt) {
+	if !s.nextReportAt.IsZero() && !time.Now().Before(s.nextReportAt) {
+		s.nextReportAt = time.Now().Add(minReportInterval + time.Duration(s.sentReportCount+1)*reportIntervalStep)
+		s.SendProgressReport()
+	}
+}
+
+// SendProgressReport sends a frameProgress now, unless the stream has sent maxReportCount. The remote side must expect a message next.
+func (s *Stream) SendProgressReport() {
+	if s.sentReportCount == maxReportCount || s.writeFailure != nil {
 		return
 	}
 	s.sentReportCount++
-	s.nextReportAt = time.Now().Add(minReportInterval + time.Duration(s.sentReportCount)*reportIntervalStep)
 	if err := s.connection.transmitBytes(appendSignal(nil, frameProgress), maxRecordSize); err != nil {
 		s.nextReportAt, s.writeFailure = time.Time{}, s.describeError(err)
 	}

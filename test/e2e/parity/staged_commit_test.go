@@ -1,6 +1,7 @@
 package parity
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -181,4 +182,22 @@ func TestStagedStoreDoesNotDelayTheEvacuationOfItsReceiver(t *testing.T) {
 	unblock()
 	testassert.RequireNoError(t, <-result)
 	a.expectSurvival(name, []byte(letterText), a.GetHolder(name))
+}
+
+func TestLargeStoreWaitsForItsParityBeyondItsTimeout(t *testing.T) {
+	t.Parallel()
+	const timeout = 8 * time.Second
+	a, contents := startConfirmationArchive(t), harness.GenerateSeededBytes(1, 8_000_000)
+	inputPath := harness.WriteInputFile(t, "video", string(contents))
+	for name, binaryPath := range map[string]string{"bucket/current": "", "bucket/released": harness.BuildRelease(t, "ba9d0474")} {
+		a.WaitForDispersal()
+		unblock, command := a.blockParity(), a.NewCommand("put", name, inputPath, "--timeout", timeout.String())
+		command.Path = cmp.Or(binaryPath, command.Path)
+		testassert.RequireNoError(t, command.Start())
+		a.waitForStagedReceiver()
+		time.Sleep(3 * timeout / 2)
+		unblock()
+		command.WaitForOutput().ExpectExitCode(0)
+		a.expectSurvival(name, contents, a.GetHolder(name))
+	}
 }
