@@ -41,7 +41,7 @@ type Search struct {
 	Sample *LoadSample
 	// TimeLimit, if not zero, ends the search although offers are pending.
 	TimeLimit time.Duration
-	// WaitsForClass ends the search without a receiver if a peer of the placement class is busy, and no other of that class accepts.
+	// WaitsForClass ends the search without a receiver if any peer is busy, and none of the placement class accepts.
 	// Otherwise the shards of all classes would go to the few peers that are not busy.
 	WaitsForClass bool
 }
@@ -228,7 +228,7 @@ func (s *runningSearch) recordAnswer(candidate Candidate, offer *protocol.Offer,
 	code := protocol.GetCode(err)
 	if code == protocol.CodeOverloaded && offer.LoadLimit == 0 {
 		s.result.IsBusy = s.acceptedCount == 0
-		s.isClassBusy = s.isClassBusy || s.WaitsForClass && !candidate.IsOutsideClass
+		s.isClassBusy = s.isClassBusy || s.WaitsForClass
 	}
 	switch {
 	case code == protocol.CodeOverloaded && offer.ShareLimit.ByteCount != 0 && !s.isRotation():
