@@ -55,6 +55,8 @@ type freeSpaceMeasurement struct {
 type reservation struct {
 	slots, bytes extent
 	hasNewSlots  bool // Some pages of slots had no disk block, and therefore have no markers.
+	// surplusSlots follow slots. The caller frees them after it has written their markers, which would otherwise replace the labels of another batch.
+	surplusSlots extent
 }
 
 // getUsageLimit subtracts the ballast, the checksum and group files, and an allowance for directory and extent-tree blocks from a quota.
@@ -126,14 +128,22 @@ func (a *allocator) reserveSpace(slotCount int, byteCount int64) (reservation, e
 	if err != nil {
 		return reservation{}, err
 	}
+	// The surplus takes so little of the remaining space that it makes no other batch fail.
+	maxSurplusLength := (min(a.limitBytes, a.freeSpace.Load().limitBytes) - a.publishUsage() - slots.growthBytes - bytes.growthBytes) / 16
+	reserved := reservation{slots: slots.extent, bytes: bytes.extent, hasNewSlots: slots.growthBytes > 0}
+	reserved.surplusSlots = a.labels.extendGrowth(&slots, maxSurplusLength)
+	surplusBytes := a.objects.extendGrowth(&bytes, maxSurplusLength)
 	if err := errors.Join(a.labels.applyAllocation(slots), a.objects.applyAllocation(bytes)); err != nil {
 		a.labels.freeExtent(slots.extent)
 		a.objects.freeExtent(bytes.extent)
 		// Some of the pages have no disk blocks, so none may remain idle.
 		return reservation{}, fmt.Errorf("%w: %w", ErrFull, errors.Join(err, a.releaseIdlePages()))
 	}
+	if surplusBytes.getLength() > 0 {
+		a.objects.freeExtent(surplusBytes)
+	}
 	a.resizeBallast()
-	return reservation{slots: slots.extent, bytes: bytes.extent, hasNewSlots: slots.growthBytes > 0}, nil
+	return reserved, nil
 }
 
 // planReservation releases the idle pages if the reservation does not fit beside them.

@@ -89,6 +89,22 @@ func (s *fileSpace) planAllocation(length int64) allocation {
 	return allocation{extent: fit, pages: pages, growthBytes: pages.getLength() - s.idle.getOverlapLength(pages)}
 }
 
+// extendGrowth appends up to maxLength free bytes to a plan that needs disk blocks, and returns them as surplus.
+// A file that grew by each small batch would consist of small fragments, and every later write and read-back would need a request for each.
+func (s *fileSpace) extendGrowth(plan *allocation, maxLength int64) (surplus extent) {
+	const growthDivisor = 4
+	length := fsutil.AlignDown(min(s.busyBytes/growthDivisor, s.minIdleLimit/2, maxLength), fsutil.PageSize)
+	if plan.growthBytes == 0 || length < s.minIdleLimit/16 {
+		return extent{}
+	}
+	index, _ := s.free.findTouching(plan.extent)
+	pages := extent{plan.pages.end, plan.pages.end + length}.getIntersection(s.free[index].getInnerPages())
+	plan.growthBytes += pages.getLength() - s.idle.getOverlapLength(pages)
+	surplus = extent{plan.end, pages.end}
+	plan.end, plan.pages.end = pages.end, pages.end
+	return surplus
+}
+
 // applyAllocation assigns disk blocks at once where it can, so that no later write or wipe needs free space.
 func (s *fileSpace) applyAllocation(plan allocation) error {
 	if s.overwritesInPlace && s.busyBytes == 0 {

@@ -19,6 +19,9 @@ import (
 // and how much the sender waits for in one read-back, during which its stream makes no progress.
 const maxUnsyncedBytes = protocol.MaxBatchSize + 1<<20
 
+// writeAlignment is the preferred boundary between the writes of a batch.
+const writeAlignment = 4 * chunkSize
+
 type writerState uint8
 
 const (
@@ -101,6 +104,10 @@ func (s *Store) createWriter(group protocol.GroupID, transfer protocol.TransferI
 		if reserved.slots.start == 0 {
 			_ = s.labels.syncWrites(s.labels.beginWrites()) // So does a power failure that leaves the label file empty.
 		}
+	}
+	if reserved.surplusSlots.getLength() > 0 {
+		_ = s.writePages(newLabelPages(reserved.surplusSlots))
+		s.allocator.freeExtents(extentSet{reserved.surplusSlots}, nil)
 	}
 	writer := &BatchWriter{
 		store: s, batch: batch, labels: labels, reserved: reserved, mark: s.objects.beginWrites(),
@@ -220,15 +227,20 @@ func (w *BatchWriter) ensureBufferSpace(run *runWriter, chunkLength int) error {
 	if run.bufferLength+chunkLength+tagSize <= bufferSize {
 		return nil
 	}
-	if err := w.flushPages(run); err != nil || w.unsyncedBytes <= maxUnsyncedBytes {
+	// The page cache makes an aligned write one contiguous folio, and any other about six.
+	length := int(fsutil.AlignDown(run.bufferOffset+int64(run.bufferLength), writeAlignment) - run.bufferOffset)
+	if run.bufferLength-length+chunkLength+tagSize > bufferSize {
+		length = fsutil.AlignDown(run.bufferLength, fsutil.PageSize)
+	}
+	if err := w.flushPages(run, length); err != nil || w.unsyncedBytes <= maxUnsyncedBytes {
 		return err
 	}
 	return w.syncPages()
 }
 
-// flushPages writes only whole pages, so the kernel never has to read a page in order to modify it.
-func (w *BatchWriter) flushPages(run *runWriter) error {
-	buffer, length := *run.buffer, fsutil.AlignDown(run.bufferLength, fsutil.PageSize)
+// flushPages writes the first length bytes of the buffer. They are whole pages, so the kernel never has to read a page in order to modify it.
+func (w *BatchWriter) flushPages(run *runWriter, length int) error {
+	buffer := *run.buffer
 	if _, w.err = w.store.objects.WriteAt(buffer[:length], run.bufferOffset); w.err != nil {
 		return w.err
 	}
@@ -262,7 +274,7 @@ func (w *BatchWriter) SyncBytes() ([]protocol.Label, error) {
 		paddedLength := fsutil.AlignUp(run.bufferLength, fsutil.PageSize)
 		clear((*run.buffer)[run.bufferLength:paddedLength]) // The buffer holds unencrypted bytes beyond bufferLength.
 		run.bufferLength = paddedLength
-		if err := w.flushPages(run); err != nil {
+		if err := w.flushPages(run, paddedLength); err != nil {
 			return nil, err
 		}
 	}
