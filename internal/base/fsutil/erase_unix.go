@@ -29,8 +29,12 @@ func EraseReplacedFile(replaced *os.File) error {
 	if err != nil || info.Sys().(*syscall.Stat_t).Nlink > 0 {
 		return err
 	}
-	const chunkSize = 256 << 10 // Bounds the memory, and is aligned for direct I/O.
-	zeros := NewAlignedBuffer(chunkSize)
+	const chunkSize = 256 << 10   // Bounds the memory, and is aligned for direct I/O.
+	zeros, unmap := mapHugePage() // While it is only read, it occupies no memory.
+	if zeros == nil {
+		zeros, unmap = NewAlignedBuffer(chunkSize), func() {}
+	}
+	defer unmap()
 	for offset := int64(0); offset < info.Size() && err == nil; offset += chunkSize {
 		_, err = replaced.WriteAt(zeros[:min(chunkSize, info.Size()-offset)], offset)
 	}
