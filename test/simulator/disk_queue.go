@@ -11,12 +11,17 @@ type diskQueue struct {
 	writeRate float64 // In bytes per second. Zero is no limit.
 	idleAt    time.Duration
 	meter     writemeter.Meter
+	// deviceOwner, unless nil, is another disk whose device serves this one too.
+	deviceOwner *disk
 }
 
 // enqueueBytes returns the time until the device has written byteCount further bytes. Nothing cancels them.
 func (d *disk) enqueueBytes(byteCount int64) time.Duration {
 	if d.writeRate == 0 {
 		return 0
+	}
+	if d.deviceOwner != nil {
+		return d.deviceOwner.enqueueBytes(byteCount)
 	}
 	now := d.host.cluster.GetNow()
 	d.idleAt = max(d.idleAt, now) + time.Duration(float64(byteCount)/d.writeRate*float64(time.Second))

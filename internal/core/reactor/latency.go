@@ -88,6 +88,17 @@ func (r *Reactor) recordLatency(source latencySource, sample time.Duration) {
 // GetLatency returns the typical reply time. Congestion of the local link or of the archive raises it; one slow peer among several does not.
 func (r *Reactor) GetLatency() time.Duration { return r.typicalLatency }
 
+// GetPeerLatency returns the mean reply time of the last recentPeerCount peers, without the replies of groups, which also wait for disks.
+func (r *Reactor) GetPeerLatency() time.Duration {
+	var sum, count time.Duration
+	for _, known := range r.peerLatencies {
+		if !known.isGroup && count < recentPeerCount {
+			sum, count = sum+known.average, count+1
+		}
+	}
+	return sum / max(count, 1)
+}
+
 // GetTailLatency returns the average reply time of the slowest peer that has replied within recentPeriod.
 // It shows an overload from the first slow reply on, which GetLatency omits.
 func (r *Reactor) GetTailLatency() (slowest time.Duration) {
