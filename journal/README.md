@@ -41,6 +41,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [One rule for "protected"](protected-rule.md)
 - [A write waits for its parity](confirmed-writes.md)
 - [The staged commit](staged-commit.md)
+- [Checking the staged commit](staged-commit-checks.md)
 - [One measure of a stripe](stripe-tolerance.md)
 - [The first figures of parity on real processes](parity-figures.md)
 - [Home links with parity](home-links-with-parity.md)

@@ -345,20 +345,21 @@ func TestGroupOfTheBaseFormatRecordsAFork(t *testing.T) {
 	})
 }
 
-// The order arrives at any time of the random faults, or after them.
+func drawBaseShape(world *simnet.World) shape {
+	size := drawShape(world)
+	size.startsAtBaseFormat = true
+	return size
+}
+
+// runRaiseScenario issues the order at any time of the random faults, or after them.
+func runRaiseScenario(c *cluster) {
+	c.Schedule(c.DrawDuration(0, 90*time.Second), func() { c.issueOrder(formatOrder) })
+	runRandomFaults(c)
+	c.issueOrder(formatOrder) // The first one may have been lost with its peer.
+	c.waitForRaise()
+}
+
 func TestRaiseSeeds(t *testing.T) {
 	t.Parallel()
-	drawBaseShape := func(world *simnet.World) shape {
-		size := drawShape(world)
-		size.startsAtBaseFormat = true
-		return size
-	}
-	runSeeds(t, func(seed uint64) Result {
-		return runScenario(seed, getTraceOutput(), drawBaseShape, func(c *cluster) {
-			c.Schedule(c.DrawDuration(0, 90*time.Second), func() { c.issueOrder(formatOrder) })
-			runRandomFaults(c)
-			c.issueOrder(formatOrder) // The first one may have been lost with its peer.
-			c.waitForRaise()
-		})
-	})
+	runSeeds(t, func(seed uint64) Result { return runScenario(seed, getTraceOutput(), drawBaseShape, runRaiseScenario) })
 }

@@ -3,6 +3,7 @@ package simulator
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"custody/internal/protocol"
 )
@@ -20,6 +21,8 @@ type stagingOracle struct {
 	commits []storeCommit
 	// columns has what encoders have received of the versions that are not recorded yet.
 	columns []protocol.ShardLocation
+	// Entries before parityOffUntil may have been proposed with parity off.
+	parityOffUntil time.Duration
 }
 
 // storeFacts describes all attempts to store one value.
@@ -49,8 +52,7 @@ func (s *stagingOracle) getStore(stored value) *storeFacts {
 
 // mayWaiveProtection reports whether some peer has parity off, the group is not finalized, or too few peers are enrolled.
 func (c *cluster) mayWaiveProtection(state *groupState) bool {
-	return slices.ContainsFunc(c.hosts, func(h *host) bool { return h.table.Orders.GetSettings().IsParityOff }) ||
-		state.ledger.GetFormat() < protocol.FormatTolerance || c.getTarget() == 0
+	return c.hasParityOff() || state.ledger.GetFormat() < protocol.FormatTolerance || c.getTarget() == 0
 }
 
 // observeStagingMessage takes every message that a process sends.

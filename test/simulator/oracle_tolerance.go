@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"custody/internal/protocol"
 )
@@ -16,6 +17,8 @@ const (
 	minWriteTolerance  = 2
 	// minPromisingHolderCount peers beside the witnesses have a target of at least 1.
 	minPromisingHolderCount = 6
+	// An entry applies within maxProposalDelay of the last one before which its leader could have parity off.
+	maxProposalDelay = 20 * time.Second
 )
 
 // getTargetTolerance returns the figure of the operator guide for an archive of peerCount enrolled peers.
@@ -32,13 +35,18 @@ func (c *cluster) isRetired(h *host) bool {
 	return slices.ContainsFunc(c.hosts, func(other *host) bool { return other.table.Peers.IsRetired(h.record.ID) })
 }
 
+// hasParityOff reports whether any peer has that setting.
+func (c *cluster) hasParityOff() bool {
+	return slices.ContainsFunc(c.hosts, func(h *host) bool { return h.table.Orders.GetSettings().IsParityOff })
+}
+
 // getTarget counts absent peers too. A group learns of a joiner late, so the size never exceeds the initial one.
 func (c *cluster) getTarget() int {
 	peerCount := min(c.peerCount, len(c.listHosts(func(h *host) bool { return !c.isRetired(h) })))
-	if peerCount-c.witnessCount >= minPromisingHolderCount {
-		return max(getTargetTolerance(peerCount), 1)
+	if peerCount-c.witnessCount < minPromisingHolderCount {
+		return 0
 	}
-	return getTargetTolerance(peerCount)
+	return max(getTargetTolerance(peerCount), 1)
 }
 
 // toleranceOracle checks the rules T1 and T2 of docs/parity.md for one state of a group.
@@ -87,6 +95,9 @@ func (s *groupState) isClaimed(label protocol.Label) bool {
 func (o *oracle) observeTolerance(state *groupState) {
 	if !o.cluster.Parity || o.cluster.objectCount > maxMeasuredObjectCount {
 		return
+	}
+	if o.cluster.hasParityOff() {
+		o.staging.parityOffUntil = o.cluster.GetNow() + maxProposalDelay
 	}
 	t, previous, current := toleranceOracle{o, state}, state.facts, o.readGroupFacts(state)
 	state.facts = current
@@ -197,7 +208,7 @@ func (c *cluster) mayLackSpace() bool {
 func (t toleranceOracle) getRequiredTolerance(change stripeChange) int {
 	c, isRelease := t.cluster, len(change.removedRows) > 0 && !change.isRemoved
 	switch {
-	case change.isRemoved && slices.ContainsFunc(c.hosts, func(h *host) bool { return h.table.Orders.GetSettings().IsParityOff }):
+	case (change.isRemoved || len(change.endedMembers) > 0) && c.GetNow() < t.staging.parityOffUntil:
 		return -1
 	case !t.parity.claimedStripes[change.before.id], isRelease && slices.ContainsFunc(change.removedRows, func(row shardFacts) bool { return row.holder.node.IsEvacuating() }):
 		return 0

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -34,6 +35,9 @@ func (c *cluster) startWorkload(maxIdleTime time.Duration) *workload {
 func (w *workload) stopWorkload() {
 	w.isStopped = true
 	timeout := operationTimeout + streamStallTimeout + streamReplyTimeout
+	if w.cluster.Parity { // A staged store extends its deadline once.
+		timeout += maxStoreBatch * largeObjectSize * timing.ParityDurationPerByte
+	}
 	if w.cluster.storesChunks { // An upload is three operations in turn.
 		timeout *= 3
 	}
