@@ -188,7 +188,7 @@ func (d *disk) FindReadable(copies []protocol.CopyRef, done func([]protocol.Copy
 	duration := d.rereadDuration * time.Duration(len(copies))
 	d.totalRereadDuration += duration
 	d.host.process.Post(duration, func() {
-		done(slices.DeleteFunc(slices.Clone(copies), func(ref protocol.CopyRef) bool { return d.readCopy(ref) != protocol.CodeOK }))
+		done(slices.DeleteFunc(slices.Clone(copies), func(ref protocol.CopyRef) bool { return !d.rereadCopy(ref) }))
 	})
 }
 

@@ -51,10 +51,16 @@ func (d *disk) readCopy(ref protocol.CopyRef) protocol.Code {
 		d.host.cluster.oracle.failedReadCounts[getCopyKey(ref)]++
 		return protocol.CodeCorrupt
 	}
-	if counts := d.host.cluster.oracle.failedReadCounts; code == protocol.CodeOK && counts[getCopyKey(ref)] == 1 {
+	return code
+}
+
+// rereadCopy reports whether a suspected copy is readable. Only that clears a failed read, because the peer ignores the success of a concurrent one.
+func (d *disk) rereadCopy(ref protocol.CopyRef) bool {
+	isReadable := d.readCopy(ref) == protocol.CodeOK
+	if counts := d.host.cluster.oracle.failedReadCounts; isReadable && counts[getCopyKey(ref)] == 1 {
 		delete(counts, getCopyKey(ref))
 	}
-	return code
+	return isReadable
 }
 
 // readLabels returns those of the copies whose labels are readable now, and remembers the others.
