@@ -151,3 +151,26 @@ func TestAbandonedOffersDelayNoWrite(t *testing.T) {
 		c.assertTrue(c.GetNow()-startedAt < 5*time.Second, "the write took %s, expected less than the lifetime of a reservation", c.GetNow()-startedAt)
 	})
 }
+
+// A holder that was only cut off sends nothing until its next handoff, and the pings of a marked one are minutes apart.
+func TestRefusedWriteEndsTheMarksOfAHealedSplit(t *testing.T) {
+	t.Parallel()
+	runScript(t, longEpochRepairShape, func(c *cluster) {
+		c.freezeFullStripes()
+		c.RunFor(30 * time.Second) // The leader reviews its holders.
+		c.suppressAbsenceReports()
+		stripe := c.getStripeTable().FindStripe(c.getStripeTable().ListLayouts(c.objects[0])[0].ID)
+		minority, report := c.listShardHolders(stripe)[:cutOffHolderCount], &protocol.ReportSources{}
+		for _, h := range minority {
+			report.FailedHolders = append(report.FailedHolders, h.record.ID)
+		}
+		removeCut := c.isolateHosts(minority...)
+		_, err := requestGroup[*protocol.Done](c, c.clients[0], report)
+		c.assertNoError(err)
+		c.waitForCondition(4*time.Minute, "the stripe cannot decode", func() bool { return !stripe.IsDecodable() })
+		c.RunFor(3 * time.Minute)
+		c.assertResult(c.deleteFirstObject(), resultRefused)
+		removeCut()
+		c.assertResult(c.deleteFirstObject(), resultOK)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
@@ -15,6 +16,8 @@ const (
 	// holderPingTimeout covers a dial with two retransmissions. A follower's own ping ends within holderProbeTimeout.
 	holderPingTimeout  = 5 * time.Second
 	holderProbeTimeout = 2 * holderPingTimeout
+	// blockingPingInterval separates the pings of a marked holder whose return would admit a write.
+	blockingPingInterval = 2 * time.Second
 	// maxHolderPingCount pings in flight find the 800 holders that a large group loses with a sixth of the archive within 5 minutes.
 	maxHolderPingCount = 32
 	// A holder that answers is missing once it has failed for failureEpochCount epochs without completing a handoff.
@@ -121,6 +124,22 @@ func (a *absenceDetector) checkEncoder(encoder protocol.PeerID) {
 	default:
 		state.isPinging = true
 		a.pings.EnqueueCall(reactor.PriorityHigh, func(done func()) { a.pingHolder(encoder, state, done) })
+	}
+}
+
+// checkBlockingHolders takes a stripe, or nil, that has refused a write. If no fill is possible, only the end of a mark admits that write.
+// A holder that was cut off may send nothing for minutes after the heal, so the marked ones are pinged.
+func (a *absenceDetector) checkBlockingHolders(stripe *stripes.Stripe) {
+	if stripe == nil || stripe.IsDecodable() || a.isPaused() {
+		return
+	}
+	for shard := range a.getStripes().IterateShards(stripe) {
+		holder := a.leader.GetLedger().GetRecords().GetHolder(shard)
+		state := a.holders[holder]
+		if state != nil && state.isUnreachable && !state.isPinging && !a.isAway(holder) && a.reactor.GetNow()-state.pingedAt >= blockingPingInterval {
+			state.isPinging = true
+			a.pings.EnqueueCall(reactor.PriorityLow, func(done func()) { a.pingHolder(holder, state, done) })
+		}
 	}
 }
 

@@ -190,8 +190,11 @@ func (p *parityPlanner) handleApplied() {
 	if storeEnd := p.leader.GetLedger().GetTransfers().GetLastStoreEnd(); storeEnd != p.lastStoreEnd {
 		p.lastStoreEnd, p.lastStoreAt = storeEnd, now
 	}
-	for id, slots := range p.getStripes().TakeBlockedSlots() {
-		p.blocked[id] = blockedWrite{p.blocked[id].slots | slots, now}
+	if blocked := p.getStripes().TakeBlockedSlots(); len(blocked) > 0 {
+		for _, id := range slices.Sorted(maps.Keys(blocked)) {
+			p.blocked[id] = blockedWrite{p.blocked[id].slots | blocked[id], now}
+			p.deriver.encoders.detector.checkBlockingHolders(p.getStripes().FindStripe(id))
+		}
 		p.expeditePlan()
 	}
 	p.deriver.handleApplied()
