@@ -49,6 +49,13 @@ func TestUndispersedStripeKeepsAMemberOnlyFromItsEncoder(t *testing.T) {
 	}
 }
 
+func TestMembersOfAStripeWithoutRowsMayShareAHolder(t *testing.T) {
+	f := newUnstripedFixture(t, 8)
+	f.moveObject(getObjectID(slotNames[1]), peerA)
+	f.prepareDerivation(f.planStripe(1, 8))
+	expectEqual(t, "admission of the holder of another member", f.stripes.GetGuard().AdmitsHandoff(f.getMember(0), peerA, 0, nil), true)
+}
+
 func TestEncoderKeepsTheRowsOnWhichAConfirmedWriteRests(t *testing.T) {
 	f := newUnstripedFixture(t, 1)
 	f.runDerivation(f.planStripe(1, 1))

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/core/ledger/records"
 	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/reactor"
 	"custody/internal/protocol"
@@ -47,22 +48,25 @@ func (d *disperser) getSpreadTarget(level protocol.SpreadLevel) int {
 	}
 }
 
-// admitsFatalReceivers reports whether the archive has shrunk so far that no peer's return would let rotation continue.
-func (d *disperser) admitsFatalReceivers() bool {
-	return d.table.CountEnrolledHolders() < minPresentHolderCount
+// admitsHandoff lets P5 win in two cases. An archive that promises no protection restricts only the documents of established stripes.
+// And one that has shrunk so far that no peer's return would let rotation continue admits a fatal receiver.
+func (d *disperser) admitsHandoff(shard *records.Object, receiver protocol.PeerID, target int) bool {
+	table := d.getStripes()
+	return table.GetGuard().AdmitsHandoff(shard, receiver, target, d.unapplied) ||
+		d.table.GetTargetTolerance() == 0 && !shard.Label.Object.IsParity() && !table.HasEstablishedStripe(shard) ||
+		target == 0 && d.table.CountEnrolledHolders() < minPresentHolderCount
 }
 
 // checkHandoff returns nil if the receiver may have every copy.
 func (d *disperser) checkHandoff(sender protocol.PeerID, request *protocol.PrepareHandoff) (refusal *protocol.HandoffRefusal) {
 	table, stored := d.getStripes(), d.leader.GetLedger().GetRecords()
-	isUnchecked := request.Spread == protocol.SpreadUnchecked || request.Spread == protocol.SpreadRemaining && d.admitsFatalReceivers()
-	if isUnchecked || table.GetStripeCount() == 0 || !d.allowsParity() {
+	if request.Spread == protocol.SpreadUnchecked || table.GetStripeCount() == 0 || !d.allowsParity() {
 		return nil
 	}
 	target, cursor := d.getSpreadTarget(request.Spread), stored.NewCursor()
 	for index, ref := range request.Copies {
 		shard := cursor.FindObject(ref.Object)
-		if shard == nil || stored.GetHolder(shard) != sender || table.GetGuard().AdmitsHandoff(shard, request.Receiver, target, d.unapplied) {
+		if shard == nil || stored.GetHolder(shard) != sender || d.admitsHandoff(shard, request.Receiver, target) {
 			continue
 		}
 		if refusal == nil {
@@ -70,12 +74,9 @@ func (d *disperser) checkHandoff(sender protocol.PeerID, request *protocol.Prepa
 				BelowTarget: table.GetGuard().ListRefusedReceivers(shard, d.getSpreadTarget(protocol.SpreadTarget), d.unapplied),
 				Unprotected: table.GetGuard().ListRefusedReceivers(shard, 1, d.unapplied),
 			}
-			if !d.admitsFatalReceivers() {
-				refusal.Fatal = table.GetGuard().ListRefusedReceivers(shard, 0, d.unapplied)
-			}
-		} else {
-			refusal.Fatal = slices.DeleteFunc(refusal.Fatal, func(peer protocol.PeerID) bool { return table.GetGuard().AdmitsHandoff(shard, peer, 0, d.unapplied) })
+			refusal.Fatal = slices.Clone(refusal.Unprotected)
 		}
+		refusal.Fatal = slices.DeleteFunc(refusal.Fatal, func(peer protocol.PeerID) bool { return d.admitsHandoff(shard, peer, 0) })
 		refusal.Indexes = append(refusal.Indexes, index)
 	}
 	return refusal

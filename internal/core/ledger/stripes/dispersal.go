@@ -55,6 +55,9 @@ func (g Guard) AdmitsHandoff(shard *records.Object, receiver protocol.PeerID, ta
 		if g.findFirstEncoder(s) == receiver && g.table.ledger.Transfers.FindHandoffReceiver(shard) != receiver {
 			return false
 		}
+		if !s.IsEncoded { // Its rows will all be on the encoder, so no other holder can have more than the spare shards.
+			continue
+		}
 		m := g.projectShards(s, g.table.mapShards(s), receiver)
 		for _, move := range unapplied[s.ID] {
 			if bit := getShardBit(move.Object); m.holders[bit.getFirstIndex()] != receiver {
