@@ -28,7 +28,11 @@ var toleranceMutations = []mutation{
 	},
 	{
 		name: "T2 handoff falls back to a fatal receiver", file: "core/holder/dispersal.go", tests: "TestCleanStopsMakeNoHolderFatal",
-		original: "return protocol.SpreadRemaining", replacement: "return protocol.SpreadUnchecked",
+		original: "group.id):\n\t\treturn protocol.SpreadRemaining", replacement: "group.id):\n\t\treturn protocol.SpreadUnchecked",
+	},
+	{
+		name: "T2 evacuation prefers no receiver to a fatal one", file: "core/holder/dispersal.go", tests: "TestEvacuationAvoidsTheEncoderOfAConfirmedDocument",
+		original: "case isInDanger:\n\t\treturn protocol.SpreadRemaining", replacement: "case isInDanger:\n\t\treturn protocol.SpreadUnchecked",
 	},
 	{
 		name: "T3 concentrated shards stay", file: "core/ledger/stripes/dispersal.go", tests: "TestToleranceSeedsOn20Peers",

@@ -79,3 +79,21 @@ func TestStripeOfAConfirmedDocumentOutlastsTheAbsenceOfItsEncoder(t *testing.T) 
 		c.waitForCondition(time.Minute, "a new stripe replaces the first", func() bool { return c.isEstablished(id) && len(c.listStripes()) == 1 })
 	})
 }
+
+// Each evacuation draws among six holders, of which one is the encoder.
+func TestEvacuationAvoidsTheEncoderOfAConfirmedDocument(t *testing.T) {
+	t.Parallel()
+	runScript(t, shape{Parity: true, peerCount: 11, groupCount: 1, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: time.Hour}, func(c *cluster) {
+		c.RunFor(10 * time.Second)
+		c.holdMessages(isParityHandoff)
+		for range 30 {
+			c.assertResult(c.storeFirstObject(), resultOK)
+			holder := c.getHolder(c.objects[0])
+			holder.process.Run(func() { holder.node.SetState(protocol.PeerDanger) })
+			c.waitForCondition(5*time.Second, "the document has left the peer in danger", func() bool { return c.getHolder(c.objects[0]) != holder })
+			c.assertSurvivesAnyDisk(c.objects[0])
+			holder.process.Run(func() { holder.node.SetState(protocol.PeerActive) })
+			c.RunFor(2 * time.Second)
+		}
+	})
+}

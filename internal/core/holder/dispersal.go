@@ -11,6 +11,8 @@ import (
 
 // Only the group knows the stripes of a copy. It refuses a receiver that has too many of their shards, and names the others that have.
 
+const maxCheckedFailureCount = 4
+
 // refusalBackoff is the pause of a batch whose reachable receivers the group refuses. That can last for a night, and each attempt costs a request to the group.
 var refusalBackoff = reactor.Backoff{Min: handoffBackoff.Min, Max: protocol.GracePeriod / 3}
 
@@ -33,12 +35,17 @@ func (r refusedReceivers) listAvoided(level protocol.SpreadLevel) []protocol.Pee
 	}
 }
 
-// chooseSpreadLevel spares a peer in danger the round trips of a refusal, and a rescue too, whose copy may be the last.
+// chooseSpreadLevel spares a rescue the round trips of a refusal, because its copy may be the last. A peer in danger avoids
+// only the fatal receivers, such as the encoder of a new document, and only until the others have failed it maxCheckedFailureCount times.
 func (s *Sender) chooseSpreadLevel(outgoing *handoff) protocol.SpreadLevel {
-	if outgoing.isRescue || s.isRevoked() || s.table.Peers.IsInDanger(s.reactor.Self) {
+	switch isInDanger := s.table.Peers.IsInDanger(s.reactor.Self); {
+	case outgoing.isRescue || s.isRevoked() || isInDanger && outgoing.copies[0].batch.retry.failureCount >= maxCheckedFailureCount:
 		return protocol.SpreadUnchecked
+	case isInDanger:
+		return protocol.SpreadRemaining
+	default:
+		return protocol.SpreadTarget
 	}
-	return protocol.SpreadTarget
 }
 
 // getLowestSpreadLevel returns the level to which a handoff falls back. Only an evacuation may make the loss of one peer fatal.
