@@ -121,7 +121,9 @@ func (c *cluster) checkQuiescence() error {
 			return fmt.Errorf("P3: transfer %d of group %d is still pending", pending.ID, state.route.Group)
 		}
 		for _, wipe := range state.ledger.GetUnconfirmedWipes() {
-			if !c.hostsByID[wipe.Holder].isDestroyed {
+			h, key := c.hostsByID[wipe.Holder], getCopyKey(wipe.Copy)
+			_, isOnDisk := h.disk.copies[key]
+			if !h.isDestroyed && (!isOnDisk || !c.isRetainable(h, key) || !c.isLostUnreported(key.object)) {
 				return fmt.Errorf("the wipe of %+v on peer %s is unconfirmed", wipe.Copy, wipe.Holder)
 			}
 		}

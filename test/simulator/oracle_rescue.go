@@ -103,12 +103,20 @@ func (o *oracle) checkStreamedVersion(h *host, transfer protocol.TransferID, sou
 	}
 }
 
+// isLostUnreported reports whether the holder of a document is destroyed, and so reports no damage, and the other disks cannot decode it.
+func (c *cluster) isLostUnreported(id protocol.ObjectID) bool {
+	if object := c.oracle.objects[id]; id.IsParity() || object == nil || !object.exists || !c.getHolder(id).isDestroyed {
+		return false
+	}
+	return !c.oracle.getDocument(c.oracle.readGroupFacts(c.oracle.getGroupState(id)), id).survivesLoss(shardFacts.isOnDisk)
+}
+
 // isRetainable reports whether a disk may keep a copy that is not current: a damaged copy of a lost version, which
 // may become readable again, or a copy from before a recovery that the administrator finds in the list of kept versions.
 func (c *cluster) isRetainable(h *host, key copyKey) bool {
 	object, ref := c.oracle.objects[key.object], h.disk.copies[key].label.GetRef()
 	if object != nil && object.exists && ref.Version == object.record.Label.Version {
-		return object.record.Damage != protocol.CodeOK && h.disk.checkCopy(ref) != protocol.CodeOK
+		return (object.record.Damage != protocol.CodeOK || c.isLostUnreported(key.object)) && h.disk.checkCopy(ref) != protocol.CodeOK
 	}
 	// The next run of a recovery lists a label that was unreadable.
 	return c.oracle.unlistedCopies[key] || isKeptVersion(c.oracle.getGroupState(key.object).ledger, ref)
