@@ -33,6 +33,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Stripes in the ledger](stripes-in-the-ledger.md)
 - [Planning stripes and repairs](repair-planning.md)
 - [Early stripes](early-stripes.md)
+- [Cutting the members of a small stripe](cut-stripes.md)
 - [The encoder](parity-encoder.md)
 - [An oracle for the tolerance of stripes](tolerance-oracle.md)
 - [The timeout of an encoder](encoder-timeout.md)
