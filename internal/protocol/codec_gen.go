@@ -22140,12 +22140,18 @@ func (z StagedStore) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z StartDerivation) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *StartDerivation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.Transfer))
+	o, err = z.Work.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Work")
+		return
+	}
+	o = msgp.AppendDuration(o, z.DispersalDelay)
 	return
 }
 
@@ -22182,6 +22188,22 @@ func (z *StartDerivation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Work.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Work")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DispersalDelay, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DispersalDelay")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -22195,8 +22217,8 @@ func (z *StartDerivation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z StartDerivation) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size
+func (z *StartDerivation) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + z.Work.Msgsize() + msgp.DurationSize
 	return
 }
 

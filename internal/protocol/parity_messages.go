@@ -134,10 +134,14 @@ func (*RemoveParity) markCommand()      {}
 func (*MarkHolders) markCommand()       {}
 func (*SetParityPolicy) markCommand()   {}
 
-// StartDerivation tells the encoder that a transfer is prepared. It is only a hint, which GetDerivation confirms. The reply is Done.
+// StartDerivation tells the encoder that a transfer is prepared. The reply is Done.
 type StartDerivation struct {
 	Group    GroupID
 	Transfer TransferID
+	// Work, unless it has no jobs, is the reply to GetDerivation. The encoder accepts it and DispersalDelay only from a witness of Group.
+	Work Derivation
+	// DispersalDelay is the time for which the outputs should wait on the encoder, to share their handoffs with those of further derivations.
+	DispersalDelay time.Duration
 }
 
 // GetDerivation returns the Derivation of a pending transfer to its encoder, after a ReadIndex round. An ended one has CodeSuperseded.

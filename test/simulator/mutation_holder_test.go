@@ -190,7 +190,15 @@ var holderMutations = []mutation{
 	},
 	{
 		name: "repeated hint replaces the outputs", file: "core/holder/derivation_admission.go", tests: "RepeatedHint",
-		original: " || r.hasReceived(start.Group, start.Transfer)", replacement: "",
+		original: "if r.hasReceived(start.Group, start.Transfer) {", replacement: "if false {",
+	},
+	{
+		name: "encoder takes work from any peer", file: "core/holder/derivation_admission.go", tests: "AcceptsWorkOnlyFromAWitness",
+		original: "isFromWitness && len(start.Work.Jobs) > 0", replacement: "len(start.Work.Jobs) > 0",
+	},
+	{
+		name: "rows of a lease leave at once", file: "core/holder/derivation_admission.go", tests: "ShareTheirHandoffs",
+		original: "isFromWitness && start.DispersalDelay > 0", replacement: "false",
 	},
 	{
 		name: "interrupted encoder keeps reading", file: "core/holder/derivation.go", tests: "EncoderInDanger",

@@ -43,7 +43,7 @@ var placementMutations = []mutation{
 	},
 	{
 		name: "parity stays on its encoder during a pause", file: "core/holder/batch_policy.go", tests: "OnlyLeavesItsEncoder",
-		original: "b.hold.isDisplaced = true", replacement: "",
+		original: "b.hold.isDisplaced, b.hold.awaitsOutputs = true, false", replacement: "b.hold.awaitsOutputs = false",
 	},
 	{
 		name: "parity starts beside the documents of an evacuation", file: "core/holder/schedule.go", tests: "DocumentsLeaveBeforeParity",

@@ -417,8 +417,11 @@ func (o *oracle) checkSend(from *simnet.Process, to protocol.PeerID, envelope pr
 			}
 		}
 	}
-	if response, isResponse := message.(*protocol.GroupResponse); isResponse {
-		o.checkKeyRecipient(to, response)
+	switch sent := message.(type) {
+	case *protocol.GroupResponse:
+		o.checkKeyRecipient(to, sent.Body.Message)
+	case *protocol.StartDerivation:
+		o.checkKeyRecipient(to, &sent.Work)
 	}
 	request, isRequest := message.(*protocol.GroupRequest)
 	if !isRequest || request.Origin.ID != 0 {

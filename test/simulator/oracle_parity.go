@@ -103,11 +103,11 @@ func (o *oracle) checkErasure(state *groupState, ended *memberState) {
 }
 
 // checkKeyRecipient checks E2: outside the group, a key reaches only a reader or the holder of its document, and the encoder of its stripe.
-func (o *oracle) checkKeyRecipient(to protocol.PeerID, response *protocol.GroupResponse) {
+func (o *oracle) checkKeyRecipient(to protocol.PeerID, message protocol.Message) {
 	if o.hasForked || !o.cluster.isAudited() || o.parity.witnesses[to] {
 		return
 	}
-	switch body := response.Body.Message.(type) {
+	switch body := message.(type) {
 	case *protocol.ColumnGrants:
 		for _, grant := range body.Grants {
 			if owner, isKnown := o.parity.keyOwners[grant.Key]; isKnown && (owner != grant.Copy.Object || o.durableCopies[getCopyKey(grant.Copy)].record.ID != to) {

@@ -25,6 +25,8 @@ const (
 	maxUncheckedDuration = 10 * time.Minute
 	// A handoff waits for a busy peer of its placement class for maxClassWait after its deadline. The rest of the grace period is for any peer.
 	maxClassWait = protocol.GracePeriod / 2
+	// A group with few documents has a low limit for its batches. The rows of its new stripes may still leave their encoder minOutputCountLimit at a time.
+	minOutputCountLimit = 128
 )
 
 // batchPolicy alone decides when a batch is due, and which copies may share a handoff.
@@ -54,6 +56,8 @@ type holdState struct {
 	isExpedited    bool // The batch must leave now, whatever acquiredAt says.
 	// isDisplaced makes the batch leave also while rotation is paused: it is the output of a derivation, or documents need its space.
 	isDisplaced bool
+	// awaitsOutputs marks the output of a derivation that is not displaced yet, because those of further ones will share its handoffs.
+	awaitsOutputs bool
 }
 
 func newBatchPolicy(peer *localPeer, inventory *Inventory, link *bandwidth.Link) *batchPolicy {
@@ -80,11 +84,7 @@ func (p *batchPolicy) addReceivedBatch(received StoredBatch, purpose protocol.Pu
 	if p.sharesDeadlines(size) {
 		holdDuration = p.alignHoldDuration(holdDuration, purpose, epoch)
 	}
-	added := p.addBatch(received, 0, holdDuration)
-	if purpose == protocol.PurposeDerivation {
-		p.displaceBatch(added)
-	}
-	return added
+	return p.addBatch(received, 0, holdDuration)
 }
 
 func (p *batchPolicy) getHoldEpoch(stored StoredBatch) time.Duration {
@@ -251,7 +251,7 @@ func (p *batchPolicy) advanceDeadline(b *batch) {
 }
 
 func (p *batchPolicy) displaceBatch(b *batch) {
-	b.hold.isDisplaced = true
+	b.hold.isDisplaced, b.hold.awaitsOutputs = true, false
 	p.advanceDeadline(b)
 }
 
@@ -355,6 +355,9 @@ func (p *batchPolicy) planHandoff(head *batch, countLimit int) *handoff {
 		// A lower protocol.SpreadLevel must apply only to the batch that needs it.
 		return head.retry.refused.belowTarget == nil && b.retry.refused.belowTarget == nil && !b.retry.hasFatalReceivers &&
 			b.retry.notBefore <= now && (isEvacuating || p.link.IsWorthMerging(b.currentSize, leadShare))
+	}
+	if head.hold.isDisplaced && head.copies[0].label.IsOnEncoder() {
+		countLimit = max(countLimit, minOutputCountLimit)
 	}
 	outgoing.selection = selectCopies(head, outgoing.class, min(max(countLimit, 1), protocol.MaxBatchCount), p.getSizeLimit(head), mayJoin)
 	return outgoing

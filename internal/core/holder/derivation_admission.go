@@ -8,8 +8,12 @@ import (
 	"custody/internal/protocol"
 )
 
-// slowEncoderPeriod is how long after a disk timeout a peer declines derivations, so that the leaders of other groups need not meet it too.
-const slowEncoderPeriod = time.Minute
+const (
+	// slowEncoderPeriod is how long after a disk timeout a peer declines derivations, so that the leaders of other groups need not meet it too.
+	slowEncoderPeriod = time.Minute
+	// maxDispersalDelay bounds protocol.StartDerivation.DispersalDelay.
+	maxDispersalDelay = 10 * time.Second
+)
 
 func (r *Receiver) handleStartDerivation(request reactor.Request, start *protocol.StartDerivation) {
 	if int(start.Group) >= r.table.GetArchive().GroupCount {
@@ -19,31 +23,67 @@ func (r *Receiver) handleStartDerivation(request reactor.Request, start *protoco
 	request.Reply(&protocol.Done{})
 	leader := request.Caller.ID
 	r.router.SuggestLeader(start.Group, leader)
+	var dispersesAt reactor.Instant
+	isFromWitness := r.table.Routes.GetGroupConfig(start.Group).HasPeer(leader)
+	if isFromWitness && start.DispersalDelay > 0 {
+		dispersesAt = r.reactor.GetNow() + min(start.DispersalDelay, maxDispersalDelay)
+	}
+	if isFromWitness && len(start.Work.Jobs) > 0 {
+		r.startDerivation(leader, start, &start.Work, dispersesAt)
+		return
+	}
 	callGroup(r.localPeer, start.Group, &protocol.GetDerivation{Transfer: start.Transfer}, commandTimeout, func(work *protocol.Derivation, err error) {
-		if err != nil || r.hasReceived(start.Group, start.Transfer) { // The leader may repeat its hint.
-			return
+		if err == nil {
+			r.startDerivation(leader, start, work, dispersesAt)
 		}
-		header := &protocol.StreamHeader{Group: start.Group, Transfer: start.Transfer, Purpose: protocol.PurposeDerivation}
-		for _, job := range work.Jobs {
-			header.Labels = append(header.Labels, job.Outputs...)
-		}
-		claimed, refusal := validateLabels(header, r.table.GetArchive().GroupCount)
-		if refusal == nil {
-			refusal = r.claimCapacity(leader, header, claimed)
-		}
-		if refusal == nil && !r.hasDerivationSlot() {
-			refusal = protocol.NewError(protocol.CodeOverloaded, "peer %s is running %d derivations", r.reactor.Self, maxDerivationCount)
-		}
-		if refusal != nil {
-			r.reactor.Logger.Info("refusing a derivation", "group", start.Group, "error", refusal)
-			r.abortTransfer(start.Group, start.Transfer, func() {})
-			return
-		}
-		stream := newDerivation(r.localPeer, r.streamer, start, work.Jobs)
-		r.receiveTransfer(&incomingTransfer{
-			load: claimed, group: start.Group, transfer: start.Transfer, purpose: header.Purpose, stream: stream, startedAt: r.reactor.GetNow(), history: work.History,
-		}, header)
 	})
+}
+
+func (r *Receiver) startDerivation(leader protocol.PeerID, start *protocol.StartDerivation, work *protocol.Derivation, dispersesAt reactor.Instant) {
+	if r.hasReceived(start.Group, start.Transfer) { // The leader may repeat its message.
+		return
+	}
+	header := &protocol.StreamHeader{Group: start.Group, Transfer: start.Transfer, Purpose: protocol.PurposeDerivation}
+	for _, job := range work.Jobs {
+		header.Labels = append(header.Labels, job.Outputs...)
+	}
+	claimed, refusal := validateLabels(header, r.table.GetArchive().GroupCount)
+	if refusal == nil {
+		refusal = r.claimCapacity(leader, header, claimed)
+	}
+	if refusal == nil && !r.hasDerivationSlot() {
+		refusal = protocol.NewError(protocol.CodeOverloaded, "peer %s is running %d derivations", r.reactor.Self, maxDerivationCount)
+	}
+	if refusal != nil {
+		r.reactor.Logger.Info("refusing a derivation", "group", start.Group, "error", refusal)
+		r.abortTransfer(start.Group, start.Transfer, func() {})
+		return
+	}
+	stream := newDerivation(r.localPeer, r.streamer, start, work.Jobs)
+	r.receiveTransfer(&incomingTransfer{
+		load: claimed, group: start.Group, transfer: start.Transfer, purpose: header.Purpose, stream: stream, startedAt: r.reactor.GetNow(), history: work.History,
+		dispersesAt: dispersesAt,
+	}, header)
+}
+
+// scheduleDispersal makes the outputs of a derivation leave at dispersesAt, together with all that are waiting in their group by then.
+func (r *Receiver) scheduleDispersal(outputs *batch, dispersesAt reactor.Instant) {
+	displaceWaiting := func() {
+		if !outputs.hold.awaitsOutputs {
+			return
+		}
+		for _, b := range outputs.group.batches {
+			if b.hold.awaitsOutputs {
+				r.policy.displaceBatch(b)
+			}
+		}
+		r.scheduler.requestScheduling()
+	}
+	if outputs.hold.awaitsOutputs = true; dispersesAt > r.reactor.GetNow() {
+		r.reactor.RunAfter(dispersesAt-r.reactor.GetNow(), displaceWaiting)
+	} else {
+		displaceWaiting()
+	}
 }
 
 // hasDerivationSlot reports whether the peer may start a further derivation.
@@ -85,7 +125,7 @@ func (r *Receiver) countUndispersedBytes() (byteCount int64) {
 			byteCount += incoming.byteCount
 		}
 	}
-	displaced := slices.DeleteFunc(slices.Clone(r.inventory.batches), func(b *batch) bool { return !b.hold.isDisplaced })
+	displaced := slices.DeleteFunc(slices.Clone(r.inventory.batches), func(b *batch) bool { return !b.hold.isDisplaced && !b.hold.awaitsOutputs })
 	for _, held := range listCopies(displaced, func(held *heldCopy) bool { return held.label.IsOnEncoder() }) {
 		byteCount += held.label.Size
 	}

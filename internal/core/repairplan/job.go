@@ -31,6 +31,8 @@ type Job struct {
 	IsUnbudgeted bool
 	// IsUrgent lets the job go to an encoder that is nearly at its capacity.
 	IsUrgent bool
+	// SlotOrder, unless nil, is the permutation from whose start a new stripe takes its parity slots. Stripes that share one have their rows in the fewest classes.
+	SlotOrder []int
 
 	length                  int64 // Of each column and parity row.
 	columnCount, spareCount int
@@ -101,7 +103,11 @@ func (j *Job) BuildStripePlan(random *rand.Rand) protocol.StripePlan {
 		plan.Columns = append(plan.Columns, protocol.ColumnPlan{Slot: member.getSlot(), Object: member.Copy.Object, Version: member.Copy.Version, Key: drawKey(random)})
 	}
 	// Random slots give every class the same share of the parity.
-	for _, index := range random.Perm(protocol.SlotCount) {
+	slotOrder := j.SlotOrder
+	if slotOrder == nil {
+		slotOrder = random.Perm(protocol.SlotCount)
+	}
+	for _, index := range slotOrder {
 		slot := protocol.Slot(index)
 		if documentSlots.HasSlot(slot) || plan.ParitySlots.CountSlots() == j.countOutputs() {
 			continue

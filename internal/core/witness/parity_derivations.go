@@ -20,6 +20,8 @@ const (
 	maxDerivationCount = 4
 	// startTimeout allows for a new handshake on a slow link.
 	startTimeout = 5 * time.Second
+	// A StartDerivation of up to maxAttachedJobCount stripes includes its work. A longer one could outlast startTimeout.
+	maxAttachedJobCount = 8
 	// maxFailedEncoderCount encoders whose derivations have failed are asked last. It is below the size of a search's sample.
 	maxFailedEncoderCount = 8
 	// minSpaceFailureCount searches in a row show a lack of space, and not one full peer among busy ones.
@@ -85,6 +87,7 @@ type deriver struct {
 	leaderContext
 	history  *placement.History
 	encoders *encoderSupervisor
+	lease    encoderLease
 
 	jobs           []repairplan.Job // Those that have not started.
 	pending        []*derivation    // Those with a transfer.
@@ -277,20 +280,13 @@ func (d *deriver) planSearch(started *derivation) (search placement.Search) {
 			}
 		}
 	}
-	// A new stripe protects a member at its commit, unless the encoder holds that member.
-	memberHolders := map[protocol.PeerID]bool{}
-	for _, job := range started.Jobs {
-		for _, member := range job.Documents {
-			memberHolders[member.Holder] = memberHolders[member.Holder] || job.Kind == repairplan.JobProtect
-		}
-	}
 	search.Pool = placement.Pool{
-		Reactor: d.reactor, Table: d.table, Route: d.leader.GetGroupConfig(),
+		Reactor: d.reactor, Table: d.table, Route: d.leader.GetGroupConfig(), Collector: d.findLeasedEncoder(started),
 		Describe: func(record protocol.PeerRecord) (placement.Candidate, bool) {
 			_, isMissing := d.getStripes().FindMissingHolder(record.ID)
 			return placement.Candidate{
 				FailureRank: 1 + slices.Index(d.failedEncoders, record.ID), IsOnlyHolder: isMissing || d.table.Peers.IsStopping(record.ID) || replacedHolders[record.ID], NeedsRelay: record.Reachability.IsOutboundOnly,
-				IsPreviousHolder: memberHolders[record.ID],
+				IsPreviousHolder: started.holdsMember(record.ID),
 			}, record.GetSupportedFormat() >= protocol.FormatVersioned
 		},
 	}
@@ -301,6 +297,7 @@ func (d *deriver) planSearch(started *derivation) (search placement.Search) {
 }
 
 func (d *deriver) prepareDerivation(started *derivation) {
+	dispersesAt := d.joinLease(started)
 	for _, job := range started.Jobs {
 		started.plans = append(started.plans, job.BuildStripePlan(d.reactor.Random))
 	}
@@ -315,7 +312,13 @@ func (d *deriver) prepareDerivation(started *derivation) {
 		}
 		started.transfer, d.pending = prepared.Transfer, append(d.pending, started)
 		d.encoders.watchDerivation(&d.leader.GetLedger().GetTransfers().FindTransfer(started.transfer).PendingTransfer, started.failureCount)
-		start := &protocol.StartDerivation{Group: d.group, Transfer: started.transfer}
+		start := &protocol.StartDerivation{Group: d.group, Transfer: started.transfer, DispersalDelay: max(dispersesAt-d.reactor.GetNow(), 0)}
+		if len(started.Jobs) <= maxAttachedJobCount && d.table.Peers.GetSupportedFormat(started.encoder) >= protocol.FormatTolerance {
+			// The entry has just confirmed the ledger, so this needs no ReadIndex round.
+			if work, isPending := d.getDerivation(started.encoder, started.transfer).(*protocol.Derivation); isPending {
+				start.Work = *work
+			}
+		}
 		reactor.Call(d.reactor, started.encoder, start, d.reactor.ScalePeerTimeout(started.encoder, startTimeout), func(_ *protocol.Done, err error) {
 			if err != nil && d.leader.GetLedger().IsPending(started.transfer) {
 				d.proposeOwnCommand(&protocol.Abort{Transfer: started.transfer})

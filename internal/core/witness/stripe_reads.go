@@ -66,15 +66,15 @@ func (r *reader) countAwaitingDocuments(loads []protocol.HolderLoad, excluded st
 	}
 }
 
-func (r *reader) getDerivation(encoder protocol.PeerID, transfer protocol.TransferID) protocol.Message {
+func (c leaderContext) getDerivation(encoder protocol.PeerID, transfer protocol.TransferID) protocol.Message {
 	// The encoder may have been recruited since its offer, and not know that yet.
-	if r.leader.GetGroupConfig().HasPeer(encoder) {
-		return protocol.NewError(protocol.CodeIneligible, "encoder %s is a witness of group %d", encoder, r.group)
+	if c.leader.GetGroupConfig().HasPeer(encoder) {
+		return protocol.NewError(protocol.CodeIneligible, "encoder %s is a witness of group %d", encoder, c.group)
 	}
-	state := r.leader.GetLedger()
+	state := c.leader.GetLedger()
 	jobs, err := state.GetStripes().ListJobs(encoder, transfer)
 	for index, job := range jobs {
-		completeLayout(r.table.Peers, &jobs[index].Stripe, func(shard protocol.ObjectID) bool {
+		completeLayout(c.table.Peers, &jobs[index].Stripe, func(shard protocol.ObjectID) bool {
 			return slices.ContainsFunc(job.Outputs, func(output protocol.Label) bool { return output.Object == shard })
 		})
 	}
