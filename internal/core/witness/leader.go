@@ -27,6 +27,7 @@ type proposalKey struct {
 // proposal is an unapplied command, and the requests that wait for it.
 type proposal struct {
 	deletion   *protocol.Delete // Nil for any other command.
+	isAbort    bool
 	proposedAt reactor.Instant
 	replies    []func(protocol.Message)
 }
@@ -55,6 +56,7 @@ func (l *Leader) ProposeCommand(caller protocol.Caller, command protocol.Command
 	}
 	key := proposalKey{caller, sha256.Sum256(protocol.Encode(&protocol.Operation{Message: command}))}
 	deletion, _ := command.(*protocol.Delete)
+	_, isAbort := command.(*protocol.Abort)
 	switch pending, group := l.proposals[key], l.GetGroupConfig().Group; {
 	case pending != nil && len(pending.replies) < limit:
 		pending.replies = append(pending.replies, reply)
@@ -63,7 +65,7 @@ func (l *Leader) ProposeCommand(caller protocol.Caller, command protocol.Command
 	case deletion != nil && l.mayHaveUnappliedKey(deletion):
 		reply(protocol.NewError(protocol.CodeOverloaded, "group %d may have an uncommitted delete with the same key", group))
 	default:
-		l.appendCommand(key, command, &proposal{deletion: deletion, proposedAt: l.reactor.GetNow(), replies: []func(protocol.Message){reply}})
+		l.appendCommand(key, command, &proposal{deletion: deletion, isAbort: isAbort, proposedAt: l.reactor.GetNow(), replies: []func(protocol.Message){reply}})
 	}
 }
 
@@ -113,6 +115,16 @@ func (l *Leader) countCompetingProposals(command protocol.Command) int {
 	default:
 		return len(l.proposals)
 	}
+}
+
+// HasUnappliedAbort reports whether an Abort of any transfer awaits its commit.
+func (l *Leader) HasUnappliedAbort() bool {
+	for _, pending := range l.proposals {
+		if pending.isAbort {
+			return true
+		}
+	}
+	return false
 }
 
 // HasProposalOlderThan reports whether a command has waited longer than age for its commit.

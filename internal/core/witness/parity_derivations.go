@@ -79,7 +79,9 @@ type derivation struct {
 	transfer   protocol.TransferID
 	// failureCount is the highest of its jobs before this attempt.
 	failureCount int
-	chargedUntil reactor.Instant // The end of its pause of the budget, or zero.
+	// beforePrepare, unless nil, runs at the end of the search, and may propose entries on which the PrepareDerivation relies.
+	beforePrepare func()
+	chargedUntil  reactor.Instant // The end of its pause of the budget, or zero.
 }
 
 // deriver runs the jobs of the latest plan.
@@ -171,29 +173,31 @@ func (d *deriver) replaceJobs(jobs []repairplan.Job) {
 	}
 }
 
+// getSizeLimit is the argument of repairplan.TakeDerivation.
+func (d *deriver) getSizeLimit(admission repairplan.Admission) int64 {
+	now, state := d.reactor.GetNow(), d.getLane(admission)
+	// Encoders that lack the space for a full derivation may have that for a smaller one.
+	sizeLimit := max(int64(protocol.MaxBatchSize)>>state.sizeShift, 1)
+	switch {
+	case now < state.nextStartAt || state.runningCount >= d.reactor.ScaleConcurrency(maxDerivationCount):
+		return 0
+	case admission.IsUnbudgeted:
+		return sizeLimit
+	case now < d.nextBudgetedAt:
+		return 0
+	default:
+		return min(sizeLimit, d.budget.GetBurstSize())
+	}
+}
+
 func (d *deriver) startDerivations() {
 	if len(d.jobs) == 0 || !d.runsRebuilds() {
 		return
 	}
 	now := d.reactor.GetNow()
-	getSizeLimit := func(admission repairplan.Admission) int64 {
-		state := d.getLane(admission)
-		// Encoders that lack the space for a full derivation may have that for a smaller one.
-		sizeLimit := max(int64(protocol.MaxBatchSize)>>state.sizeShift, 1)
-		switch {
-		case now < state.nextStartAt || state.runningCount >= d.reactor.ScaleConcurrency(maxDerivationCount):
-			return 0
-		case admission.IsUnbudgeted:
-			return sizeLimit
-		case now < d.nextBudgetedAt:
-			return 0
-		default:
-			return min(sizeLimit, d.budget.GetBurstSize())
-		}
-	}
 	for {
 		started := &derivation{}
-		started.Derivation, d.jobs = repairplan.TakeDerivation(d.jobs, getSizeLimit)
+		started.Derivation, d.jobs = repairplan.TakeDerivation(d.jobs, d.getSizeLimit)
 		if len(started.Jobs) == 0 {
 			return
 		}
@@ -221,6 +225,9 @@ func (d *deriver) findEncoder(started *derivation) {
 		d.recordUsedShare(encoder)
 		// Only a single stripe shows a lack of space. Several are tried again in smaller parts.
 		started.lacksSpace = started.lacksSpace && len(started.Jobs) == 1
+		if started.beforePrepare != nil {
+			started.beforePrepare()
+		}
 		if encoder.ID == 0 {
 			d.finishDerivation(started)
 		} else {

@@ -32,7 +32,7 @@ type delayedCommit struct {
 
 	receivedAt, protectedAt reactor.Instant // Of the first request, and of the first review that has found nothing unprotected.
 	replyAt                 reactor.Instant
-	isStaging               bool // Its Stage is unapplied.
+	isStaging               bool // Its Stage awaits an encoder, or is unapplied.
 }
 
 func (c *delayedCommit) sendReply(reply protocol.Message) {
@@ -53,6 +53,7 @@ type stager struct {
 	delayed          []*delayedCommit // In the order of their transfers.
 	reviewedRevision uint64           // Of the stripes.
 	reviewedStoreEnd protocol.Position
+	committing       *transfers.Transfer // See proposeOtherCommit.
 }
 
 func newStager(shared leaderContext, planner *parityPlanner, proposeCommit func(protocol.Caller, *protocol.Commit, replyFunc)) *stager {
@@ -71,7 +72,7 @@ func (c leaderContext) requiresProtection() bool {
 // handleCommit takes the Commit of any transfer.
 func (s *stager) handleCommit(caller protocol.Caller, command *protocol.Commit, reply replyFunc) {
 	if store, isKnown := s.findStore(caller, command.Transfer); isKnown && store == nil {
-		s.proposeCommit(caller, command, reply)
+		s.proposeOtherCommit(caller, command, reply)
 		return
 	}
 	now := s.reactor.GetNow()
@@ -146,7 +147,7 @@ func (s *stager) advanceStore(delayed *delayedCommit, store *transfers.Transfer,
 	stage, isProtected := &protocol.Stage{Transfer: store.ID}, true
 	var size int64
 	for index := range ledger.IterateUnprotectedItems(state, store, s.isAway) {
-		if slices.Contains(unverified, index) {
+		if slices.Contains(unverified, index) || s.isProtectedByProposal(store, index) {
 			continue
 		}
 		isProtected, size = false, size+store.Items[index].Size
@@ -165,8 +166,12 @@ func (s *stager) advanceStore(delayed *delayedCommit, store *transfers.Transfer,
 	case (isOverdue || !s.requiresProtection()) && !s.mayHaveLostCommit(): // The client's next attempt follows the current rule.
 		s.proposeOwnCommand(&protocol.Abort{Transfer: store.ID})
 	case len(stage.Indexes) > 0 && !delayed.isStaging:
-		delayed.isStaging = true
-		s.leader.ProposeCommand(s.getOwnCaller(), stage, maxProposalCount, func(protocol.Message) { delayed.isStaging = false })
+		proposeStage := func() {
+			s.leader.ProposeCommand(s.getOwnCaller(), stage, maxProposalCount, func(protocol.Message) { delayed.isStaging = false })
+		}
+		if delayed.isStaging = true; !s.planner.encodeBeforeStage(store, stage.Indexes, proposeStage) {
+			proposeStage()
+		}
 	default:
 		s.planner.expediteStagedVersions()
 	}

@@ -71,6 +71,11 @@ func (g Staging) IterateUnstriped() iter.Seq[StagedVersion] {
 	}
 }
 
+// FindStripe returns nil unless the item of store at index is in a stripe.
+func (g Staging) FindStripe(store *transfers.Transfer, index int) *Stripe {
+	return g.table.staged.byVersion[StagedVersion{store, index}]
+}
+
 // SurvivesAnyHolder is T1 for the item of store at index. Only rows count, because the entry that commits it may also end members.
 func (g Staging) SurvivesAnyHolder(store *transfers.Transfer, index int, excluded Exclusion) bool {
 	version := StagedVersion{store, index}
