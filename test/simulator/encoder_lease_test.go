@@ -9,7 +9,7 @@ import (
 	"custody/internal/protocol"
 )
 
-var encoderLeaseShape = shape{Parity: true, peerCount: 40, groupCount: 1, witnessCount: 5, objectCount: 16, clientCount: 1, epoch: 10 * time.Minute}
+var encoderLeaseShape = shape{Parity: true, peerCount: 40, groupCount: 1, witnessCount: 5, objectCount: 32, clientCount: 1, epoch: 10 * time.Minute}
 
 func (c *cluster) waitForEstablishedStripes(timeout time.Duration, objects ...protocol.ObjectID) {
 	c.waitForCondition(timeout, "every stripe is established", func() bool {
@@ -30,21 +30,31 @@ func TestRowsOfConsecutiveWritesShareTheirHandoffs(t *testing.T) {
 	t.Parallel()
 	runScript(t, encoderLeaseShape, func(c *cluster) {
 		c.RunFor(10 * time.Second)
-		c.putObjectAt(0)
-		c.waitForEstablishedStripes(3*time.Second, c.objects[0])
 		handoffCount := 0
 		c.observeStep = func(reached step, _ *host) {
 			if reached == stepStreamOpened {
 				handoffCount++
 			}
 		}
-		for index := 1; index < len(c.objects); index++ {
+		for index := range c.objects {
 			c.putObjectAt(index)
 			c.assertSurvivesAnyDisk(c.objects[:index+1]...)
 		}
-		c.waitForEstablishedStripes(8*time.Second, c.objects...)
+		c.waitForEstablishedStripes(10*time.Second, c.objects...)
 		rowCount := countKind(protocol.KindParity, c.hosts...)
 		c.assertTrue(handoffCount <= rowCount/2, "%d rows have left their encoders in %d handoffs, expected at most half as many", rowCount, handoffCount)
+	})
+}
+
+func TestRowsOfOccasionalWritesLeaveAtOnce(t *testing.T) {
+	t.Parallel()
+	runScript(t, encoderLeaseShape, func(c *cluster) {
+		c.RunFor(10 * time.Second)
+		for index, id := range c.objects[:8] {
+			c.putObjectAt(index)
+			c.RunFor(2 * time.Second)
+			c.assertTrue(c.isEstablished(id), "the rows of write %d are on their encoder after 2 s", index)
+		}
 	})
 }
 
@@ -52,14 +62,24 @@ func TestEncoderInDangerKeepsNoRowsForItsLease(t *testing.T) {
 	t.Parallel()
 	runScript(t, encoderLeaseShape, func(c *cluster) {
 		c.RunFor(10 * time.Second)
-		c.putObjectAt(0)
-		c.putObjectAt(1)
+		var delay time.Duration
+		c.holdMessages(func(_, _ *host, message protocol.Message) bool {
+			if start, isStart := message.(*protocol.StartDerivation); isStart {
+				delay = start.DispersalDelay
+			}
+			return false
+		})
+		var id protocol.ObjectID
+		for index := 0; delay < 4*time.Second; index++ {
+			id = c.objects[index]
+			c.putObjectAt(index)
+		}
 		c.RunFor(time.Second)
-		shards := c.getStripeTable().ListLayouts(c.objects[1])[0].Shards
+		shards := c.getStripeTable().ListLayouts(id)[0].Shards
 		row := shards[len(shards)-1]
 		c.assertTrue(row.Label.IsOnEncoder(), "the rows have not waited, so the test shows nothing")
 		c.hostsByID[row.Holder].setState(protocol.PeerDanger)
-		c.waitForEstablishedStripes(2*time.Second, c.objects[1])
+		c.waitForEstablishedStripes(2*time.Second, id)
 	})
 }
 

@@ -65,7 +65,7 @@ func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserv
 	shared := leaderContext{reactor: s.reactor, table: s.table, leader: leader, group: leader.GetGroupConfig().Group}
 	detector := newAbsenceDetector(shared)
 	encoders := newEncoderSupervisor(shared, detector)
-	checker, deriver := newCopyChecker(shared), newDeriver(shared, s.searchHistory, encoders)
+	checker, deriver := newCopyChecker(shared), newDeriver(shared, s.searchHistory, &s.derivationRate, encoders)
 	l := &leadership{
 		leaderContext: shared,
 		unregister:    func() { delete(s.leaderships, shared.group) },

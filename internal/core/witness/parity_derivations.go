@@ -90,6 +90,7 @@ type deriver struct {
 	history  *placement.History
 	encoders *encoderSupervisor
 	lease    encoderLease
+	rate     *derivationRate // Shared with the other groups that this peer leads.
 
 	jobs           []repairplan.Job // Those that have not started.
 	pending        []*derivation    // Those with a transfer.
@@ -108,9 +109,9 @@ type deriver struct {
 	writtenAt map[protocol.ObjectID]reactor.Instant
 }
 
-func newDeriver(shared leaderContext, history *placement.History, encoders *encoderSupervisor) *deriver {
+func newDeriver(shared leaderContext, history *placement.History, rate *derivationRate, encoders *encoderSupervisor) *deriver {
 	return &deriver{
-		leaderContext: shared, history: history, encoders: encoders, nextRetryAt: untilDerivationEnds,
+		leaderContext: shared, history: history, rate: rate, encoders: encoders, nextRetryAt: untilDerivationEnds,
 		lanes: map[repairplan.Admission]*lane{}, deferrals: map[jobKey]deferral{}, writtenAt: map[protocol.ObjectID]reactor.Instant{},
 	}
 }

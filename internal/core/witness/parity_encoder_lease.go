@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -11,7 +12,11 @@ import (
 
 const (
 	// maxLeaseDuration, with its jitter, bounds the time for which a confirmed write tolerates only one loss because its rows wait for others.
-	maxLeaseDuration = 4 * time.Second
+	maxLeaseDuration = 5 * time.Second
+	// A lease begins only while a peer's groups together start about minLeasedCount derivations in rateWindow.
+	// Below that rate the handoffs cost little, so no write should wait for its full tolerance.
+	minLeasedCount = 5
+	rateWindow     = 4 * time.Second
 	// The rows leave 1/leaseMarginDivisor of a lease after its end, so that those of its last derivation are among them.
 	leaseMarginDivisor = 8
 	// Beyond maxLeaseSize bytes of rows, a transfer costs less than its bytes, and one home uplink would need seconds for them.
@@ -19,14 +24,23 @@ const (
 )
 
 // encoderLease gives the new stripes of a stream of writes to the same encoder, which then hands the rows of each placement class
-// off in one transfer. Otherwise each write would cost a dozen handoffs. The rows of an isolated write leave at once.
+// off in one transfer. Otherwise each write would cost a dozen handoffs.
 type encoderLease struct {
 	encoders  []protocol.PeerID // The latest first. There are several if one was busy, or held a member.
 	slotOrder []int             // See repairplan.Job.SlotOrder.
 	endsAt    reactor.Instant
 	size      int64
-	// followsWriteUntil is the time until which a further derivation begins a lease.
-	followsWriteUntil reactor.Instant
+}
+
+// derivationRate counts the recent derivations of one peer's groups that could use a lease. Each decays over rateWindow.
+type derivationRate struct {
+	count     float64
+	countedAt reactor.Instant
+}
+
+func (r *derivationRate) addDerivation(now reactor.Instant) (count float64) {
+	r.count, r.countedAt = 1+r.count*math.Exp(-float64(now-r.countedAt)/float64(rateWindow)), now
+	return r.count
 }
 
 func (c leaderContext) getLeaseDuration() time.Duration {
@@ -64,13 +78,12 @@ func (d *deriver) joinLease(started *derivation) (dispersesAt reactor.Instant) {
 	if !started.mayUseLease() || started.holdsMember(started.encoder) {
 		return 0
 	}
-	isIsolated := now >= lease.followsWriteUntil
-	if !isIsolated && !lease.isOpen(now) {
+	if isFrequent := d.rate.addDerivation(now) >= minLeasedCount; !lease.isOpen(now) {
+		if !isFrequent {
+			return 0
+		}
 		// The leases of all groups begin together with a load, and their handoffs would keep coinciding.
 		*lease = encoderLease{slotOrder: d.reactor.Random.Perm(protocol.SlotCount), endsAt: now + d.reactor.AddJitter(duration)}
-	}
-	if lease.followsWriteUntil = now + duration; isIsolated {
-		return 0
 	}
 	lease.encoders = slices.Insert(slices.DeleteFunc(lease.encoders, func(encoder protocol.PeerID) bool { return encoder == started.encoder }), 0, started.encoder)
 	lease.size += started.OutputSize

@@ -27,6 +27,7 @@ type Service struct {
 	population         *population
 	stop               plannedStop
 	searchHistory      *placement.History
+	derivationRate     derivationRate
 	changes            *reactor.CallQueue // See changeSlot.
 	leaderships        map[protocol.GroupID]*leadership
 	restarts           restartTimes
