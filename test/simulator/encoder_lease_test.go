@@ -110,3 +110,19 @@ func TestEncoderAcceptsWorkOnlyFromAWitness(t *testing.T) {
 		}
 	})
 }
+
+// No uplink sends the rows within an epoch, so every candidate declines, and the least loaded one would win.
+func TestHolderOfALargeDocumentIsNotItsEncoder(t *testing.T) {
+	t.Parallel()
+	runScript(t, shape{Parity: true, peerCount: 11, groupCount: 1, witnessCount: 5, objectCount: 1, clientCount: 1, epoch: 10 * time.Second}, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.RunFor(10 * time.Second)
+		for _, h := range c.listHolders()[1:] {
+			h.uplink.rate = defaultLinkRate / 4
+		}
+		c.runOperations(1, func(cl *client, _ int, done func()) { cl.importObjects(c.objects, 8<<20, done) })
+		c.awaitProtection(c.objects...)
+		encoder := c.waitForStep(stepDerivationStarted)
+		c.assertTrue(encoder != c.getHolder(c.objects[0]), "holder %s encodes its own document", encoder)
+	})
+}

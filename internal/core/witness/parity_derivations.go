@@ -292,10 +292,13 @@ func (d *deriver) planSearch(started *derivation) (search placement.Search) {
 		Reactor: d.reactor, Table: d.table, Route: d.leader.GetGroupConfig(), Collector: d.findLeasedEncoder(started),
 		Describe: func(record protocol.PeerRecord) (placement.Candidate, bool) {
 			_, isMissing := d.getStripes().FindMissingHolder(record.ID)
+			// The first search omits the holders of the members, which would otherwise win by their load. Those of many stripes may be all peers.
+			isHolder := started.holdsMember(record.ID)
+			isOmitted := isHolder && started.failureCount == 0 && len(started.Jobs) == 1 && len(started.Jobs[0].Documents) < minPresentHolderCount
 			return placement.Candidate{
 				FailureRank: 1 + slices.Index(d.failedEncoders, record.ID), IsOnlyHolder: isMissing || d.table.Peers.IsStopping(record.ID) || replacedHolders[record.ID], NeedsRelay: record.Reachability.IsOutboundOnly,
-				IsPreviousHolder: started.holdsMember(record.ID),
-			}, record.GetSupportedFormat() >= protocol.FormatVersioned
+				IsPreviousHolder: isHolder,
+			}, record.GetSupportedFormat() >= protocol.FormatVersioned && !isOmitted
 		},
 	}
 	search.Scale = placement.Scale{Epoch: d.table.Orders.GetSettings().Epoch, TransferSize: started.OutputSize, IsParity: true}
