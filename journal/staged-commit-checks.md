@@ -21,7 +21,8 @@ After every entry they also compute the loss of each other peer. Outside the rec
 Seven schedules of each case found no lost version. Sixteen mutations of the staged commit are caught.
 
 - **Wrong guess: results show starvation.** Without the order of versions, a writer of 500 KB or 3 MB was refused in only some seeds. The test now also counts the superseded versions: 24 without that order, and 0 to 2 with it.
-- **Wrong guess: any abort shows a leaked key.** A stripe without members is removed with its keys, and a sparse one is merged anyway. Two mutations survived until the script had four versions in one stripe.
+- **Wrong guess: any abort shows a leaked key.** A stripe without members is removed with its keys, so the scripts need four versions in one stripe.
+  No test shows that an abort marks its stripe for replacement: with three members or fewer it is restriped to save space anyway.
 
 ## What remains
 

@@ -41,8 +41,8 @@ var stagingMutations = []mutation{
 		original: "|| !version.store.IsStaged(version.index)", replacement: "",
 	},
 	{
-		name: "stripe with an aborted version is not replaced", file: "core/ledger/stripes/staging.go", tests: "TestStagedVersionThatADeleteCancelsLeavesNothing",
-		original: "g.table.recordDelete(s)", replacement: "",
+		name: "stripe of an aborted version stays staged", file: "core/ledger/stripes/staging.go", tests: "TestAbortedStagedStoreLeavesNothing",
+		original: "g.table.eraseColumn(s.getColumn(version.getSlot()))", replacement: "g.table.eraseColumn(s.getColumn(version.getSlot())); s.StagedSlots.AddSlot(version.getSlot())",
 	},
 	{
 		name: "snapshot omits the staged columns", file: "core/ledger/stripes/snapshot.go", tests: "TestSnapshotHasTheStagedVersions",
