@@ -67,6 +67,7 @@ type lane struct {
 	spaceFailureCount  int // Of those, the searches that met a lack of space for a single stripe.
 	sizeShift          int // A derivation has at most protocol.MaxBatchSize, halved this many times.
 	nextStartAt        reactor.Instant
+	shortage           spaceShortage // Only of newStripeAdmissions, whose lack of space no other field counts.
 }
 
 // derivation is one attempt, from the search for its encoder to the end of its transfer.
@@ -123,14 +124,6 @@ func (d *deriver) getRetryDelay(failed *derivation, failureCount int) time.Durat
 		maxDelay /= quietDivisor
 	}
 	return reactor.Backoff{Min: timing.TickInterval, Max: max(maxDelay, timing.TickInterval)}.GetDelay(failureCount - 1)
-}
-
-// isOutOfSpace reports whether the encoders have no space even for the smallest stripes of new documents.
-func (d *deriver) isOutOfSpace() bool {
-	return slices.ContainsFunc([]repairplan.Admission{{}, {IsUnbudgeted: true}}, func(admission repairplan.Admission) bool {
-		state := d.getLane(admission)
-		return state.spaceFailureCount >= minSpaceFailureCount && d.reactor.GetNow() < state.nextStartAt
-	})
 }
 
 // lacksSpaceForWrites reports whether the encoders have no space for the fills that deletes and overwrites await.
@@ -196,10 +189,12 @@ func (d *deriver) startDerivations() {
 		return
 	}
 	now := d.reactor.GetNow()
+	paused := d.takePausedJobs()
 	for {
 		started := &derivation{}
 		started.Derivation, d.jobs = repairplan.TakeDerivation(d.jobs, d.getSizeLimit)
 		if len(started.Jobs) == 0 {
+			d.jobs = append(d.jobs, paused...)
 			return
 		}
 		started.admission = started.Jobs[0].GetAdmission()
@@ -262,7 +257,10 @@ func (d *deriver) recordSearch(started *derivation) {
 		*state = lane{runningCount: state.runningCount, sizeShift: max(state.sizeShift-1, 0)}
 	case started.lacksSpace && len(started.Jobs) > 1:
 		state.sizeShift = bits.Len64(uint64(protocol.MaxBatchSize/max(started.OutputSize, 1))) + 1
-	case started.OutputSize <= protocol.MaxBatchSize:
+	case started.OutputSize > protocol.MaxBatchSize:
+	case started.lacksSpace && !started.admission.IsRepair:
+		d.recordShortage(started)
+	default:
 		state.searchFailureCount++
 		state.nextStartAt = d.reactor.GetNow() + d.reactor.AddJitter(d.getRetryDelay(started, state.searchFailureCount))
 		if started.lacksSpace {

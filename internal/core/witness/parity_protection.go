@@ -75,9 +75,8 @@ func (p *parityPlanner) getObstacle(unstriped iter.Seq[protocol.CopyRef]) protoc
 }
 
 func (p *parityPlanner) lacksSpace(unstriped iter.Seq[protocol.CopyRef]) bool {
-	isOutOfSpace := p.deriver.isOutOfSpace()
 	for document := range unstriped {
-		if isOutOfSpace || p.deriver.deferrals[newDocumentKey(document)].isOutOfSpace() {
+		if p.deriver.isOutOfSpace(document) {
 			return true
 		}
 	}
