@@ -67,7 +67,8 @@ func (s *stager) proposeOtherCommit(caller protocol.Caller, command *protocol.Co
 		reply(result)
 	})
 	// An earlier entry that drops those stripes would make the ledger refuse the stores, which their clients would have to repeat.
-	if isProposed && !s.isAway(caller.ID) && !s.leader.HasUnappliedAbort() {
+	// After a rollback, the client of an acknowledged store no longer could.
+	if isProposed && !s.isAway(caller.ID) && !s.leader.HasUnappliedAbort() && !s.mayHaveLostCommit() {
 		s.committing = pending
 		s.reviewCommits()
 		s.committing = nil
