@@ -26,7 +26,7 @@ import (
 const (
 	// portCheckInterval is the period of the cheap check of each announced address, which one observer answers on an open connection.
 	portCheckInterval = 20 * time.Second
-	// fullCheckInterval also renews the port mapping.
+	// fullCheckInterval is the mean interval of the full check, which also renews the port mapping.
 	fullCheckInterval = 10 * time.Minute
 	// demotionFailureCount checks in a row must fail, so that a moment of overload does not replace a witness.
 	demotionFailureCount = 2
@@ -122,8 +122,12 @@ func (m *Monitor) getCheckInterval(checkCount int) time.Duration {
 	if m.getSelf().Reachability.SecondAddress == "" && m.findInterfaceAddress(transport.FamilyIPv6).IsValid() {
 		return secondFamilyBackoff.GetDelay(checkCount)
 	}
-	return fullCheckInterval
+	return drawFullCheckInterval()
 }
+
+// drawFullCheckInterval separates the checks of peers that have started together, each of which needs six handshakes.
+// The random pauses between the cheap checks nearly cancel out, and would leave them all within a minute.
+func drawFullCheckInterval() time.Duration { return fullCheckInterval/2 + rand.N(fullCheckInterval) }
 
 // waitForChange returns when a full check is due, after about interval at the latest.
 func (m *Monitor) waitForChange(ctx context.Context, interval time.Duration) {
