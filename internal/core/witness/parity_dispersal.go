@@ -16,6 +16,8 @@ const (
 	scannedStripeCount = 1024
 	scanPausePerStripe = 500 * time.Microsecond
 	minScanPause       = time.Second
+	// cleanScanPausePerStripe follows a scan that has found nothing, as nearly all do in a large archive.
+	cleanScanPausePerStripe = 4 * scanPausePerStripe
 	// While scans keep finding as many shards, their holders find no receiver, and the pause doubles up to maxScanPause.
 	maxScanPause = 16 * time.Second
 )
@@ -134,7 +136,11 @@ func (d *disperser) handleTick() {
 	if d.stalledScanCount++; d.foundCount == 0 || d.foundCount != d.previousCount {
 		d.stalledScanCount = 0
 	}
-	pause := max(reactor.Backoff{Min: minScanPause, Max: maxScanPause}.GetDelay(d.stalledScanCount), time.Duration(table.GetStripeCount())*scanPausePerStripe)
+	pausePerStripe := scanPausePerStripe
+	if d.foundCount == 0 {
+		pausePerStripe = cleanScanPausePerStripe
+	}
+	pause := max(reactor.Backoff{Min: minScanPause, Max: maxScanPause}.GetDelay(d.stalledScanCount), time.Duration(table.GetStripeCount())*pausePerStripe)
 	d.nextScanAt, d.previousCount, d.foundCount = now+pause, d.foundCount, 0
 }
 
