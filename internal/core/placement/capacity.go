@@ -34,6 +34,8 @@ type Scale struct {
 	FairByteCount int64 // The mean over the peers.
 	TransferSize  int64
 	IsParity      bool // The transfer has no document.
+	// ToleratesUnevenLoads means that a declined offer, which between strangers costs a handshake, is dearer than a moderately uneven load.
+	ToleratesUnevenLoads bool
 }
 
 // GetUploadBudget returns the upload time that rotation can use in one epoch.

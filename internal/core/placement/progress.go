@@ -14,8 +14,8 @@ const (
 	limitedDuration = time.Second
 	// toleratedLateness is the part of the grace period that a transfer may cost its receiver before a search looks for a faster one.
 	toleratedLateness = 5 * time.Second
-	// A backlog makes the loads uneven, so most peers would decline just when a handshake is dearest. A congested
-	// search raises its limit in bytes by congestedLimitFactor, to about 1.5 times the mean. The limit for uplinks stays.
+	// A backlog makes the loads uneven, so most peers would decline just when a handshake is dearest. A congested search,
+	// and one with ToleratesUnevenLoads, raises its limit in bytes by congestedLimitFactor, to about 1.5 times the mean. The limit for uplinks stays.
 	congestedLimitFactor = 4.0 / 3
 )
 
@@ -64,7 +64,7 @@ func (p Progress) chooseShareLimit(ranked []Candidate, firstLimit protocol.Share
 		if len(declined) == 0 && p.hasAskedEnough(nil) {
 			return protocol.ShareLimit{}
 		}
-		if p.IsCongested {
+		if p.IsCongested || p.Scale.ToleratesUnevenLoads {
 			firstLimit.ByteCount = int64(min(congestedLimitFactor*float64(firstLimit.ByteCount), p.Scale.getByteCap()))
 		}
 		return firstLimit
