@@ -8,3 +8,5 @@ Is every overwrite and every document of the departed peers read back? One machi
 
 Run 1 asks the smaller question on 12 machines: what do the processors do at that density, beside a virtual network that runs on the same cores?
 It left the first question open: 720 peers have 64 groups, so their repairs after a split are not paced, their directory is small, and a fifth of their connections are open already.
+
+Run 3 asks, on 12 machines again, whether a starved leader causes the refusals of run 2, and whether a transfer of its leadership ends them. On one machine, the other work starves all peers alike.

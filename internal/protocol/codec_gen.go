@@ -19782,8 +19782,8 @@ func (z *ReplicaReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -19841,6 +19841,7 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "MonitorRecord")
 		return
 	}
+	o = msgp.AppendDuration(o, z.Latency)
 	return
 }
 
@@ -20108,6 +20109,14 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Latency, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Latency")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -20130,7 +20139,7 @@ func (z *ReplicaState) Msgsize() (s int) {
 	for za0003 := range z.MemberWatermarks {
 		s += z.MemberWatermarks[za0003].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + z.Monitors.Msgsize() + z.MonitorRecord.Msgsize()
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + z.Monitors.Msgsize() + z.MonitorRecord.Msgsize() + msgp.DurationSize
 	return
 }
 

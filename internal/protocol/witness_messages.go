@@ -1,6 +1,9 @@
 package protocol
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // Member is one witness of a group.
 type Member struct {
@@ -148,6 +151,8 @@ type ReplicaState struct {
 	SupportedFormat         FormatVersion // The newest that the answering peer supports.
 	Monitors                MonitorSet    // Of the replica's ledger.
 	MonitorRecord           MonitorRecord // Zero unless the answering peer has been a monitor of the group.
+	// Latency is that of the slowest peer that has recently replied to the answering one, or 0 if none has.
+	Latency time.Duration
 }
 
 // UnlimitedUplink means that a measurement found no limit of the network.

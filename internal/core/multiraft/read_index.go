@@ -2,9 +2,11 @@ package multiraft
 
 import (
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
+	"custody/internal/core/reactor"
 	"custody/internal/protocol"
 )
 
@@ -19,6 +21,7 @@ type waitingRead func(*protocol.Error)
 
 type readRound struct {
 	id          uint64
+	startedAt   reactor.Instant
 	isConfirmed bool
 	index       uint64 // The commit index to apply before the reads are evaluated.
 	reads       []waitingRead
@@ -30,6 +33,8 @@ type readQueue struct {
 	rounds      []readRound // Oldest first.
 	lastRoundID uint64
 	count       int
+	// longestDuration is that of the rounds that a majority has confirmed since TakeLongestReadRound.
+	longestDuration time.Duration
 }
 
 // ConfirmRead runs done with nil once the state machine reflects every entry committed before this call,
@@ -60,7 +65,7 @@ func (l *Leader) startReadRound() {
 		return
 	}
 	queue.lastRoundID++
-	queue.rounds = append(queue.rounds, readRound{id: queue.lastRoundID, reads: queue.unstarted})
+	queue.rounds = append(queue.rounds, readRound{id: queue.lastRoundID, startedAt: l.reactor.GetNow(), reads: queue.unstarted})
 	queue.unstarted = nil
 	l.replica.node.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), queue.lastRoundID))
 }
@@ -73,6 +78,7 @@ func (l *Leader) finishReads(states []raft.ReadState) {
 		for index := range queue.rounds {
 			if round := &queue.rounds[index]; term == l.term && round.id == id {
 				round.isConfirmed, round.index = true, state.Index
+				queue.longestDuration = max(queue.longestDuration, l.reactor.GetNow()-round.startedAt)
 			}
 		}
 	}
@@ -83,6 +89,12 @@ func (l *Leader) finishReads(states []raft.ReadState) {
 			read(nil)
 		}
 	}
+}
+
+// TakeLongestReadRound returns the longest wait for a majority's confirmation since the previous call. That involves no disk.
+func (l *Leader) TakeLongestReadRound() (duration time.Duration) {
+	duration, l.reads.longestDuration = l.reads.longestDuration, 0
+	return duration
 }
 
 func (q *readQueue) failReads(err *protocol.Error) {

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -98,29 +99,51 @@ func (r *repairer) rotateLeadership() bool {
 	return slices.ContainsFunc(slices.Concat(members[next:], members[:next]), r.transferLeadershipTo)
 }
 
-// seekFasterLeader hands over to a voter with a much faster uplink if replication is slow, because a leader sends every
-// entry to each member, and all snapshots. Only measured rates count, so a busy processor causes no transfer.
+// seekFasterLeader runs at each tick.
 func (r *repairer) seekFasterLeader() {
+	r.seekFasterUplink()
+	r.yieldIfStarved()
+}
+
+// seekFasterUplink hands over to a voter with a much faster uplink if replication is slow, because a leader sends every
+// entry to each member, and all snapshots. Only measured rates count, so a busy processor is no reason here.
+func (r *repairer) seekFasterUplink() {
 	now, ownUplink := r.reactor.GetNow(), r.host.GetUplink()
 	if now < r.nextUplinkPollTime || ownUplink == 0 || ownUplink == protocol.UnlimitedUplink ||
 		!r.leader.HasSlowLearner() && !r.leader.HasProposalOlderThan(slowCommitDelay) {
 		return
 	}
 	r.nextUplinkPollTime = now + uplinkPollPeriod
-	var fastest protocol.Member
-	pendingCount, highestUplink := 0, minUplinkRatio*ownUplink-1
+	r.pollSuccessors(func(answers []successorAnswer) {
+		fastest := slices.MaxFunc(answers, func(left, right successorAnswer) int { return cmp.Compare(left.state.Uplink, right.state.Uplink) })
+		if fastest.state.Uplink >= minUplinkRatio*ownUplink && r.transferLeadershipTo(fastest.Member) {
+			r.reactor.Logger.Info("transferring a leadership to a witness with a faster uplink", "group", r.group, "peer", fastest.Peer)
+		}
+	})
+}
+
+// successorAnswer is a voter's reply to pollSuccessors.
+type successorAnswer struct {
+	protocol.Member
+	state     *protocol.ReplicaState
+	roundTrip time.Duration
+}
+
+// pollSuccessors asks the voters that can lead. It passes their answers to done in the order of arrival, if there is one and the term has not ended.
+func (r *repairer) pollSuccessors(done func([]successorAnswer)) {
+	var answers []successorAnswer
+	pendingCount, askedAt := 0, r.reactor.GetNow()
 	for _, member := range r.leader.GetGroupConfig().Members {
 		if !r.canLead(member) {
 			continue
 		}
 		pendingCount++
 		reactor.Call(r.reactor, member.Peer, &protocol.PollReplica{Group: r.group}, recruitmentTimeout, func(state *protocol.ReplicaState, err error) {
-			if err == nil && state.Uplink > highestUplink {
-				fastest, highestUplink = member, state.Uplink
+			if err == nil {
+				answers = append(answers, successorAnswer{member, state, r.reactor.GetNow() - askedAt})
 			}
-			pendingCount--
-			if pendingCount == 0 && fastest.Replica != 0 && r.leader.IsCurrent() && r.transferLeadershipTo(fastest) {
-				r.reactor.Logger.Info("transferring a leadership to a witness with a faster uplink", "group", r.group, "peer", fastest.Peer)
+			if pendingCount--; pendingCount == 0 && len(answers) > 0 && r.leader.IsCurrent() {
+				done(answers)
 			}
 		})
 	}

@@ -24,6 +24,7 @@ import (
 //	mass_failure.go      paces the repairs after a split or a mass failure
 //	receiver_release.go  frees a witness as the receiver of an evacuation
 //	leader_transfer.go   hands the leadership to another voter
+//	starved_leader.go    does so if only the leader is slow
 //
 // Invariants:
 //   - A group has at most one learner, and at most one configuration change is in flight.
@@ -59,6 +60,7 @@ type repairer struct {
 	learner       learnerProgress
 	massFailure   massFailureState
 	receiverProbe receiverProbe
+	starvation    starvationState
 }
 
 func newRepairer(shared leaderContext, host *multiraft.Host, population *population, changes *reactor.CallQueue, countReplacement func()) *repairer {

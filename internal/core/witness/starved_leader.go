@@ -1,0 +1,54 @@
+package witness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"custody/internal/core/reactor"
+)
+
+// A decoding read waits for its leader about eight times, and a handoff or a write more often. One leader that gets little processor time thus
+// makes them fail beside six idle voters. Where all are slow, a transfer would only add handshakes, so the successor must show that it is not.
+// journal/tight-runs.md has the measurements.
+const (
+	// starvedRoundTrip exceeds that of any supported path.
+	starvedRoundTrip = 300 * time.Millisecond
+	// A poll is evidence if even its first answer takes starvedRoundTrip, and minStarvationRatio times the latency of some voter.
+	minStarvationRatio = 3
+	// A transfer needs that evidence from starvedPollCount polls, none of them over maxEvidenceGap after the previous one.
+	starvedPollCount       = 3
+	starvationPollInterval = 2 * time.Second
+	maxEvidenceGap         = 5 * starvationPollInterval
+)
+
+type starvationState struct {
+	nextPollAt, lastEvidenceAt reactor.Instant
+	evidenceCount              int
+}
+
+// yieldIfStarved hands over to the voter with the lowest latency, if this peer is persistently much slower.
+func (r *repairer) yieldIfStarved() {
+	state, now := &r.starvation, r.reactor.GetNow()
+	if now-state.lastEvidenceAt > maxEvidenceGap {
+		state.evidenceCount = 0
+	}
+	if now < state.nextPollAt || r.leader.TakeLongestReadRound() < starvedRoundTrip && state.evidenceCount == 0 {
+		return
+	}
+	state.nextPollAt = now + starvationPollInterval
+	r.pollSuccessors(func(answers []successorAnswer) {
+		roundTrip := answers[0].roundTrip
+		answers = slices.DeleteFunc(answers, func(answer successorAnswer) bool {
+			return answer.state.Latency == 0 || minStarvationRatio*answer.state.Latency > roundTrip || r.table.Peers.HasSlowUplink(answer.Peer)
+		})
+		if roundTrip < starvedRoundTrip || len(answers) == 0 {
+			return
+		}
+		state.evidenceCount, state.lastEvidenceAt = state.evidenceCount+1, r.reactor.GetNow()
+		quickest := slices.MinFunc(answers, func(left, right successorAnswer) int { return cmp.Compare(left.state.Latency, right.state.Latency) })
+		if state.evidenceCount >= starvedPollCount && r.transferLeadershipTo(quickest.Member) {
+			r.reactor.Logger.Info("transferring a leadership because this peer is slow", "group", r.group, "peer", quickest.Peer, "round_trip", roundTrip)
+		}
+	})
+}

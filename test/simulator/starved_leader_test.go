@@ -1,0 +1,30 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+)
+
+func TestStarvedLeaderHandsOverToAnIdleVoter(t *testing.T) {
+	t.Parallel()
+	// The delays are below the election timeout, so no follower campaigns.
+	const maxSchedulingDelay = time.Second
+	runScript(t, shape{peerCount: 16, groupCount: 1, witnessCount: 5, objectCount: 40, clientCount: 1, epoch: 10 * time.Second}, func(c *cluster) {
+		c.loadObjects(smallObjectSize)
+		c.RunFor(time.Minute)
+		starved, followers := c.getRoles()
+		countElections := func() (count uint64) {
+			for _, h := range append(followers, starved) {
+				count += h.node.Witness.GetStatus().ElectionCount
+			}
+			return count
+		}
+		initialCount, startedAt := countElections(), c.GetNow()
+		starved.starveHost(maxSchedulingDelay, startedAt+3*time.Minute)
+		c.waitForCondition(45*time.Second, "another voter leads", func() bool { return countElections() > initialCount })
+		t.Logf("the leadership moved after %s", c.GetNow()-startedAt)
+		c.RunFor(startedAt + 3*time.Minute + maxSchedulingDelay - c.GetNow())
+		c.assertTrue(!isLeader(starved) && countElections() == initialCount+1, "the group had %d elections, expected 1", countElections()-initialCount)
+		c.checkConvergence()
+	})
+}
