@@ -39,7 +39,9 @@ func TestParityAndEvacuationsSpendNoOffersOnEvenLoads(t *testing.T) {
 		measureOffers("parity", 6*c.epoch, 1.1)
 
 		isEvacuating := map[*host]bool{}
-		isCounted = func(sender *host, kind protocol.ObjectKind) bool { return isEvacuating[sender] && kind == protocol.KindDocument }
+		isCounted = func(sender *host, kind protocol.ObjectKind) bool {
+			return isEvacuating[sender] && kind == protocol.KindDocument
+		}
 		for _, h := range c.hosts[:size.peerCount/6] {
 			isEvacuating[h] = true
 			h.setState(protocol.PeerDanger)
