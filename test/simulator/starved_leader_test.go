@@ -3,6 +3,8 @@ package simulator
 import (
 	"testing"
 	"time"
+
+	"custody/internal/core/bandwidth"
 )
 
 func TestStarvedLeaderHandsOverToAnIdleVoter(t *testing.T) {
@@ -10,6 +12,12 @@ func TestStarvedLeaderHandsOverToAnIdleVoter(t *testing.T) {
 	// The delays are below the election timeout, so no follower campaigns.
 	const maxSchedulingDelay = time.Second
 	runScript(t, shape{peerCount: 16, groupCount: 1, witnessCount: 5, objectCount: 40, clientCount: 1, epoch: 10 * time.Second}, func(c *cluster) {
+		c.links.isUnlimited = true
+		for _, h := range c.hosts {
+			h.crashPeer(true)
+			h.uplinkEstimate = bandwidth.Estimate{IsMeasured: true}
+			h.startPeer()
+		}
 		c.loadObjects(smallObjectSize)
 		c.RunFor(time.Minute)
 		starved, followers := c.getRoles()
@@ -21,7 +29,7 @@ func TestStarvedLeaderHandsOverToAnIdleVoter(t *testing.T) {
 		}
 		initialCount, startedAt := countElections(), c.GetNow()
 		starved.starveHost(maxSchedulingDelay, startedAt+3*time.Minute)
-		c.waitForCondition(45*time.Second, "another voter leads", func() bool { return countElections() > initialCount })
+		c.waitForCondition(time.Minute, "another voter leads", func() bool { return countElections() > initialCount })
 		t.Logf("the leadership moved after %s", c.GetNow()-startedAt)
 		c.RunFor(startedAt + 3*time.Minute + maxSchedulingDelay - c.GetNow())
 		c.assertTrue(!isLeader(starved) && countElections() == initialCount+1, "the group had %d elections, expected 1", countElections()-initialCount)

@@ -99,18 +99,20 @@ func (r *repairer) rotateLeadership() bool {
 	return slices.ContainsFunc(slices.Concat(members[next:], members[:next]), r.transferLeadershipTo)
 }
 
-// seekFasterLeader runs at each tick.
+// seekFasterLeader runs at each tick. On a limited uplink, slow replies mostly come from the leader's own traffic, which a successor would inherit.
 func (r *repairer) seekFasterLeader() {
-	r.seekFasterUplink()
-	r.yieldIfStarved()
+	if ownUplink := r.host.GetUplink(); ownUplink == protocol.UnlimitedUplink {
+		r.yieldIfStarved()
+	} else if ownUplink != 0 {
+		r.seekFasterUplink(ownUplink)
+	}
 }
 
 // seekFasterUplink hands over to a voter with a much faster uplink if replication is slow, because a leader sends every
-// entry to each member, and all snapshots. Only measured rates count, so a busy processor is no reason here.
-func (r *repairer) seekFasterUplink() {
-	now, ownUplink := r.reactor.GetNow(), r.host.GetUplink()
-	if now < r.nextUplinkPollTime || ownUplink == 0 || ownUplink == protocol.UnlimitedUplink ||
-		!r.leader.HasSlowLearner() && !r.leader.HasProposalOlderThan(slowCommitDelay) {
+// entry to each member, and all snapshots.
+func (r *repairer) seekFasterUplink(ownUplink int64) {
+	now := r.reactor.GetNow()
+	if now < r.nextUplinkPollTime || !r.leader.HasSlowLearner() && !r.leader.HasProposalOlderThan(slowCommitDelay) {
 		return
 	}
 	r.nextUplinkPollTime = now + uplinkPollPeriod

@@ -66,6 +66,7 @@ type repairer struct {
 func newRepairer(shared leaderContext, host *multiraft.Host, population *population, changes *reactor.CallQueue, countReplacement func()) *repairer {
 	return &repairer{
 		leaderContext: shared, host: host, population: population, countReplacement: countReplacement, slot: changeSlot{queue: changes},
+		starvation:      starvationState{nextPollAt: shared.reactor.GetNow() + minStarvedTerm},
 		nextBalanceTime: shared.reactor.GetNow() + shared.reactor.AddJitter(balanceInterval),
 	}
 }

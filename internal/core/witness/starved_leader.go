@@ -20,6 +20,8 @@ const (
 	starvedPollCount       = 3
 	starvationPollInterval = 2 * time.Second
 	maxEvidenceGap         = 5 * starvationPollInterval
+	// minStarvedTerm bounds the transfers of a group whose load would saturate any leader.
+	minStarvedTerm = 30 * time.Second
 )
 
 type starvationState struct {
