@@ -151,7 +151,7 @@ type ReplicaState struct {
 	SupportedFormat         FormatVersion // The newest that the answering peer supports.
 	Monitors                MonitorSet    // Of the replica's ledger.
 	MonitorRecord           MonitorRecord // Zero unless the answering peer has been a monitor of the group.
-	// Latency is that of the slowest peer that has recently replied to the answering one, or 0 if none has.
+	// Latency is the typical time of the replies that the answering peer gets, or 0 if it is unknown.
 	Latency time.Duration
 }
 

@@ -258,7 +258,7 @@ func (h *Host) handlePoll(request reactor.Request, query *protocol.PollReplica) 
 		request.Reply(state)
 		return
 	}
-	state.Uplink, state.Latency = h.GetUplink(), h.reactor.GetTailLatency()
+	state.Uplink, state.Latency = h.GetUplink(), h.reactor.GetLatency()
 	if member, isMember := replica.getGroupConfig().FindPeer(request.Caller.ID); isMember {
 		replica.poller.handleMemberPoll(member)
 		if replica.leadership != nil {

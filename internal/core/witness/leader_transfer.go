@@ -24,10 +24,13 @@ const (
 	uplinkPollPeriod = 30 * time.Second
 )
 
+func (r *repairer) isHealthyFollower(member protocol.Member) bool {
+	return !member.IsLearner && member.Replica != r.leader.GetReplicaID() && r.getRemovalReason(member) == removalReasonNone
+}
+
 // canLead reports whether a member is a healthy follower that has answered one of the last two heartbeats.
 func (r *repairer) canLead(member protocol.Member) bool {
-	return !member.IsLearner && member.Replica != r.leader.GetReplicaID() &&
-		r.getRemovalReason(member) == removalReasonNone && r.leader.GetIdleDuration(member) <= 2*timing.TickInterval
+	return r.isHealthyFollower(member) && r.leader.GetIdleDuration(member) <= 2*timing.TickInterval
 }
 
 // yieldLeadership reports whether this peer should not lead, and has asked another voter to take over.
@@ -64,8 +67,13 @@ func (r *repairer) transferToLongestLog(isAllowed func(protocol.Member) bool) bo
 
 // transferLeadershipTo reports whether it asked successor to take over.
 func (r *repairer) transferLeadershipTo(successor protocol.Member) bool {
+	return r.canLead(successor) && r.beginTransfer(successor)
+}
+
+// beginTransfer is transferLeadershipTo for a successor that has just answered a poll. A slow leader reads its heartbeats too late for canLead.
+func (r *repairer) beginTransfer(successor protocol.Member) bool {
 	now := r.reactor.GetNow()
-	if now < r.nextTransferTime || !r.canLead(successor) {
+	if now < r.nextTransferTime {
 		return false
 	}
 	r.nextTransferTime, r.nextStepTime = now+leaderTransferBackoff, now+changeTimeout
@@ -131,17 +139,17 @@ type successorAnswer struct {
 	roundTrip time.Duration
 }
 
-// pollSuccessors asks the voters that can lead. It passes their answers to done in the order of arrival, if there is one and the term has not ended.
+// pollSuccessors asks the healthy followers. It passes their answers to done in the order of arrival, if there is one and the term has not ended.
 func (r *repairer) pollSuccessors(done func([]successorAnswer)) {
 	var answers []successorAnswer
 	pendingCount, askedAt := 0, r.reactor.GetNow()
 	for _, member := range r.leader.GetGroupConfig().Members {
-		if !r.canLead(member) {
+		if !r.isHealthyFollower(member) {
 			continue
 		}
 		pendingCount++
 		reactor.Call(r.reactor, member.Peer, &protocol.PollReplica{Group: r.group}, recruitmentTimeout, func(state *protocol.ReplicaState, err error) {
-			if err == nil {
+			if err == nil && state.Replica == member.Replica && !state.IsStalled && !state.IsUntrusted {
 				answers = append(answers, successorAnswer{member, state, r.reactor.GetNow() - askedAt})
 			}
 			if pendingCount--; pendingCount == 0 && len(answers) > 0 && r.leader.IsCurrent() {

@@ -12,14 +12,14 @@ import (
 // makes them fail beside six idle voters. Where all are slow, a transfer would only add handshakes, so the successor must show that it is not.
 // journal/tight-runs.md has the measurements.
 const (
-	// starvedRoundTrip exceeds that of any supported path.
-	starvedRoundTrip = 300 * time.Millisecond
+	// Messages on open connections precede handshakes, so a caller that dials waits many times starvedRoundTrip.
+	starvedRoundTrip = 100 * time.Millisecond
 	// A poll is evidence if even its first answer takes starvedRoundTrip, and minStarvationRatio times the latency of some voter.
 	minStarvationRatio = 3
 	// A transfer needs that evidence from starvedPollCount polls, none of them over maxEvidenceGap after the previous one.
-	starvedPollCount       = 3
-	starvationPollInterval = 2 * time.Second
-	maxEvidenceGap         = 5 * starvationPollInterval
+	starvedPollCount       = 2
+	starvationPollInterval = time.Second
+	maxEvidenceGap         = 10 * time.Second
 	// minStarvedTerm bounds the transfers of a group whose load would saturate any leader.
 	minStarvedTerm = 30 * time.Second
 )
@@ -49,7 +49,7 @@ func (r *repairer) yieldIfStarved() {
 		}
 		state.evidenceCount, state.lastEvidenceAt = state.evidenceCount+1, r.reactor.GetNow()
 		quickest := slices.MinFunc(answers, func(left, right successorAnswer) int { return cmp.Compare(left.state.Latency, right.state.Latency) })
-		if state.evidenceCount >= starvedPollCount && r.transferLeadershipTo(quickest.Member) {
+		if state.evidenceCount >= starvedPollCount && r.beginTransfer(quickest.Member) {
 			r.reactor.Logger.Info("transferring a leadership because this peer is slow", "group", r.group, "peer", quickest.Peer, "round_trip", roundTrip)
 		}
 	})
