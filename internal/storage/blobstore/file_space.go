@@ -8,12 +8,16 @@ import (
 	"custody/internal/base/fsutil"
 )
 
+// maxRegrownFactor bounds fileSpace.regrownBytes, as a multiple of minIdleLimit.
+const maxRegrownFactor = 3
+
 // fileSpace allocates the extents of one sparse file. Each page is in one of three states:
 // busy (some allocated extent touches it), idle (free, but keeps its disk block for reuse) or a hole.
 // Overwriting an idle page changes no file system metadata, which makes writes and fsync cheap.
 type fileSpace struct {
 	file              *os.File
 	minIdleLimit      int64 // The idle bytes that even a nearly empty file may retain.
+	minSurplus        int64 // A file that would grow ahead by less does not, so that a small store occupies only what it needs.
 	overwritesInPlace bool  // Whether to disable copy-on-write.
 	minLength         int64 // The file shrinks no further, and has a hole instead.
 	// syncEmptiedFile, unless nil, makes the removal of the last page durable. No write is then in progress.
@@ -23,6 +27,8 @@ type fileSpace struct {
 	idle      extentSet // Idle pages.
 	busyBytes int64
 	idleBytes int64
+	// Growth that follows a trim shows a load that fluctuates. It moves from trimmedBytes to regrownBytes, which the file then retains too.
+	trimmedBytes, regrownBytes int64
 
 	setAside extentSet // Allocated bytes that no known copy owns.
 	// The pages that only setAside makes busy are divided into those with and without disk blocks.
@@ -92,9 +98,8 @@ func (s *fileSpace) planAllocation(length int64) allocation {
 // extendGrowth appends up to maxLength free bytes to a plan that needs disk blocks, and returns them as surplus.
 // A file that grew by each small batch would consist of small fragments, and every later write and read-back would need a request for each.
 func (s *fileSpace) extendGrowth(plan *allocation, maxLength int64) (surplus extent) {
-	const growthDivisor = 4
-	length := fsutil.AlignDown(min(s.busyBytes/growthDivisor, s.minIdleLimit/2, maxLength), fsutil.PageSize)
-	if plan.growthBytes == 0 || length < s.minIdleLimit/16 {
+	length := fsutil.AlignDown(min(s.busyBytes/2, s.minIdleLimit/2, maxLength), fsutil.PageSize)
+	if plan.growthBytes == 0 || length < s.minSurplus {
 		return extent{}
 	}
 	index, _ := s.free.findTouching(plan.extent)
@@ -116,6 +121,8 @@ func (s *fileSpace) applyAllocation(plan allocation) error {
 	if plan.growthBytes == 0 {
 		return nil
 	}
+	regrownBytes := min(plan.growthBytes, s.trimmedBytes)
+	s.trimmedBytes, s.regrownBytes = s.trimmedBytes-regrownBytes, min(s.regrownBytes+regrownBytes, maxRegrownFactor*s.minIdleLimit)
 	if err := fsutil.AllocateRange(s.file, plan.pages.start, plan.pages.getLength()); !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}
@@ -132,9 +139,11 @@ func (s *fileSpace) freeExtent(freed extent) {
 // trimIdlePages returns disk space if the file has emptied or shrunk substantially.
 func (s *fileSpace) trimIdlePages() error {
 	if s.busyBytes == 0 {
+		s.trimmedBytes, s.regrownBytes = 0, 0
 		return s.releaseIdlePages(0)
 	}
-	if limit := max(s.minIdleLimit, s.busyBytes); s.idleBytes > limit {
+	if limit := max(s.minIdleLimit, s.busyBytes) + s.regrownBytes; s.idleBytes > limit {
+		s.trimmedBytes = s.idleBytes - limit/2
 		return s.releaseIdlePages(limit / 2)
 	}
 	return nil

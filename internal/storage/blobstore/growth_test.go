@@ -70,3 +70,21 @@ func TestSurplusSlotsHaveMarkersAndReplaceNoConcurrentLabel(t *testing.T) {
 	requireEqual(t, "label count", len(collectLabels(batches)), len(stored)+len(last))
 	requireEqual(t, "HasUnverifiedSlots", reopened.GetUsage().HasUnverifiedSlots, false)
 }
+
+func TestFluctuatingLoadStopsReleasingItsSpace(t *testing.T) {
+	store, _ := openTestStore(t, t.TempDir(), Options{})
+	const idleLimit = 1 << 20
+	store.allocator.objects.minIdleLimit = idleLimit
+	resident := storeObjects(t, store, 1, 100)
+	storeAndWipe := func(transfer protocol.TransferID, size int64) (idleBytes int64) {
+		testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(storeObjects(t, store, transfer, size)...)))
+		return store.allocator.objects.idleBytes
+	}
+	requireEqual(t, "idle bytes after the first wipe", storeAndWipe(2, 2*idleLimit), int64(idleLimit/2))
+	requireEqual(t, "the second wipe retains its space", storeAndWipe(3, 2*idleLimit) >= 2*idleLimit, true)
+	for transfer := range protocol.TransferID(3) {
+		requireEqual(t, "the retained space is bounded", storeAndWipe(4+transfer, 8*idleLimit) <= (1+maxRegrownFactor)*idleLimit, true)
+	}
+	testassert.RequireNoError(t, store.Wipe(testGroup, getRefs(resident...)))
+	requireEqual(t, "disk bytes of the emptied store", store.GetUsage().DiskBytes, int64(0))
+}

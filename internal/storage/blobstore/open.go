@@ -17,6 +17,12 @@ const (
 	minIdleObjectLimit = 32 << 20
 )
 
+// See fileSpace.minSurplus.
+const (
+	minLabelSurplus  = 16 << 10
+	minObjectSurplus = 512 << 10
+)
+
 // Open opens the store in an existing directory, which only one process may use at a time.
 // It returns every batch, ordered by group and transfer, and makes them durable if the disk can be written.
 // It changes no byte of the label and object files.
@@ -70,8 +76,8 @@ func (s *Store) openFiles(directory string, options Options, wrapFile func(syste
 		limitBytes:             getUsageLimit(options.QuotaBytes),
 		reserveBytes:           options.ReserveBytes,
 		releaseUnlabelledSpace: s.reclaimUnlabelledSpace,
-		labels:                 fileSpace{file: labelFile, minIdleLimit: minIdleLabelLimit, overwritesInPlace: true},
-		objects:                fileSpace{file: objectFile, minIdleLimit: minIdleObjectLimit, syncEmptiedFile: s.objects.SyncData},
+		labels:                 fileSpace{file: labelFile, minIdleLimit: minIdleLabelLimit, minSurplus: minLabelSurplus, overwritesInPlace: true},
+		objects:                fileSpace{file: objectFile, minIdleLimit: minIdleObjectLimit, minSurplus: minObjectSurplus, syncEmptiedFile: s.objects.SyncData},
 		ballast:                newBallastFile(directory, options.QuotaBytes),
 	}
 	s.checksum.loadFile(directory)
