@@ -54,6 +54,9 @@ type derivationWriter struct {
 
 // CreateDerivationWriter implements holder.Streamer.
 func (h *host) CreateDerivationWriter(group protocol.GroupID, transfer protocol.TransferID, jobs []protocol.DerivationJob) holder.DerivationWriter {
+	for _, job := range jobs {
+		h.cluster.oracle.observeJob(job.Stripe)
+	}
 	header := protocol.StreamHeader{Group: group, Transfer: transfer, Purpose: protocol.PurposeDerivation}
 	return &derivationWriter{stream: &stream{cluster: h.cluster, sender: h.process, receiver: h, target: h.process, header: header}, jobs: jobs}
 }

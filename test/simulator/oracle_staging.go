@@ -66,15 +66,9 @@ func (o *oracle) observeStagingMessage(message protocol.Message) {
 			}
 		}
 	}
-	if response, isResponse := message.(*protocol.GroupResponse); isResponse {
-		if derivation, isDerivation := response.Body.Message.(*protocol.Derivation); isDerivation {
-			for _, job := range derivation.Jobs {
-				o.observeJob(job.Stripe)
-			}
-		}
-	}
 }
 
+// observeJob takes each stripe that an encoder begins to compute.
 func (o *oracle) observeJob(stripe protocol.StripeLayout) {
 	for _, shard := range stripe.Shards {
 		if shard.Label.Object.IsParity() || !o.isPendingVersion(shard.Label) {
