@@ -9,12 +9,20 @@ import (
 type columnDownload struct {
 	cancel func()
 	label  protocol.Label // Of the bytes that have arrived.
+	// memberDigests has, by stripe, the recorded member at the time of the request. Its column stays valid after its version has ended.
+	memberDigests map[protocol.StripeID]protocol.Digest
 }
 
 // RequestColumn implements operation.Downloader.
 func (r *readCall) RequestColumn(peer protocol.PeerID, request *protocol.ColumnRequest, done func(*protocol.ColumnHeader, error)) clientcore.Exchange {
 	r.cluster.counts["column request of a client"]++
-	started := &columnDownload{}
+	started, requested := &columnDownload{}, request.Columns[0]
+	table := r.cluster.oracle.groups[request.Group].ledger.GetStripes()
+	if stripe := table.FindStripe(requested.Stripe); stripe != nil {
+		if member := table.GetMember(stripe, requested.Object.GetSlot()); member != nil {
+			started.memberDigests = map[protocol.StripeID]protocol.Digest{stripe.ID: member.Label.Digest}
+		}
+	}
 	started.cancel = r.cluster.requestColumns(r.process, peer, request, func(replies []columnReply) {
 		started.label = replies[0].label
 		done(replies[0].header, replies[0].err)
@@ -45,9 +53,11 @@ func (r *readCall) decodeBody() {
 	}
 	served := map[protocol.ObjectID]bool{}
 	for _, source := range decoding.Sources {
-		label := source.Exchange.(*columnDownload).label
+		download := source.Exchange.(*columnDownload)
+		label := download.label
+		isMember := label.Digest == listed[label.Object].Digest || label.Digest == download.memberDigests[decoding.Stripe.ID]
 		// A parity object that was derived again during the read has the same bytes, so only its stripe matters.
-		if label.Object == source.Shard && (label.Object.IsParity() && label.Object.GetStripe() == decoding.Stripe.ID || label.Digest == listed[label.Object].Digest) {
+		if label.Object == source.Shard && (label.Object.IsParity() && label.Object.GetStripe() == decoding.Stripe.ID || isMember) {
 			served[label.Object] = true
 		}
 	}
