@@ -1,5 +1,7 @@
 # What parity costs on one machine
 
+**Partly superseded** by [dense-peak.md](dense-peak.md), which explains the collapse.
+
 ## Problem
 
 With parity, 100 peers at 68,000 handoffs a second needed 175 µs for each instead of 117, and the two-copy window's p99 was 133 ms instead of 25.

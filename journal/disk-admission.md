@@ -23,7 +23,7 @@ and 3 s for evacuations, the first dispersal of parity, and derivations that can
 | Refusing stores at 2 s, but no urgent derivation | It sufficed in the simulator, where no client waited for parity. On real processes 229 derivations were aborted for their disks, 31 stores failed, and the evacuation took over 150 s. |
 | Timing only the bytes | 2,736 handoffs a second on a shared disk, but only 35% of the writes were answered: the keys took 5 s behind syncs of 1.3 s. |
 
-A window at the sender was not needed.
+A window at the sender was not needed for these disks, but [it is for a fast one that many peers share](dense-peak.md).
 
 ## Results
 
