@@ -120,9 +120,11 @@ func TestRotationWaitsOnlyWhileEveryReceiverIsFatal(t *testing.T) {
 	t.Parallel()
 	runOneSeed(t, nightShape, func(c *cluster) {
 		holders := c.leaveTwoHolders()
-		prepareCount := c.countMessages(isGroupRequest[*protocol.PrepareHandoff])
+		prepareCount, previousCommitCount := c.countMessages(isGroupRequest[*protocol.PrepareHandoff]), c.counts["handoff committed"]
 		c.RunFor(time.Minute)
-		c.assertTrue(*prepareCount < 6*c.objectCount, "%d handoffs were requested in six epochs, expected fewer than one for each document and epoch", *prepareCount)
+		// A handoff at the lowest level follows one refusal at the highest.
+		futileCount := *prepareCount - 2*(c.counts["handoff committed"]-previousCommitCount)
+		c.assertTrue(futileCount < 6*c.objectCount, "%d requests led to no handoff in six epochs, expected fewer than one for each document and epoch", futileCount)
 		for _, holder := range holders {
 			status := holder.node.Holder.GetStatus()
 			c.assertTrue(status.SpreadOverdueCount == status.OverdueCount, "peer %s gives the cause for %d of %d overdue documents", holder, status.SpreadOverdueCount, status.OverdueCount)

@@ -12,7 +12,7 @@ var toleranceMutations = []mutation{
 	},
 	{
 		name: "T2 new stripe restricts no document", file: "core/ledger/stripes/dispersal.go", tests: "TestConfirmedDocumentNeverJoinsItsRowsOnTheEncoder",
-		original: "stripeTarget = 1", replacement: "continue",
+		original: "stripeTarget = min(target, 1)", replacement: "continue",
 	},
 	{
 		name: "T2 stripe is dropped with its absent encoder", file: "core/ledger/stripes/removals.go", tests: "TestStripeOfAConfirmedDocumentOutlastsTheAbsenceOfItsEncoder",

@@ -91,20 +91,18 @@ func (o *progressOracle) canReachMajority(majorities [][]*host, hosts ...*host) 
 }
 
 // isFatalReceiver reports whether a stripe of document, which may be nil, would not survive receiver with that document on it.
-// A member and the row of its slot may each end at any time, so they count as one shard.
 func (o *progressOracle) isFatalReceiver(state *groupState, document *documentFacts, receiver *host) bool {
 	return document != nil && slices.ContainsFunc(document.stripes, func(stripe *stripeFacts) bool {
-		var slots protocol.SlotSet
-		sharedCount := 0
+		remainingCount, sharedCount := 0, 0
 		for _, shard := range stripe.shards {
 			if (toleranceOracle{o.oracle, state}).isReportedLost(shard) {
 				continue
 			}
-			if slots.AddSlot(shard.label.Object.GetSlot()); shard.holder == receiver {
+			if remainingCount++; shard.holder == receiver {
 				sharedCount++
 			}
 		}
-		return sharedCount > 0 && slots.CountSlots()-sharedCount-1 < stripe.columnCount
+		return sharedCount > 0 && remainingCount-sharedCount-1 < stripe.columnCount
 	})
 }
 

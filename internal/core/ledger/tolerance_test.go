@@ -301,3 +301,21 @@ func TestRowsOfTheFullestHoldersAreListedForDispersal(t *testing.T) {
 	f.markMissing(1, 2, 3, 4, 5, 6, 7)
 	expectEqual(t, "count without another holder", countListed(2, 1), 0)
 }
+
+func TestFilledSlotCountsTwiceForTheLastReceiver(t *testing.T) {
+	f := newTolerantFixture(t, 1)
+	f.moveRows(1, peerA, rowSlots...)
+	guard := f.stripes.GetGuard()
+	expectEqual(t, "admission of a ninth of 16 shards", guard.AdmitsHandoff(f.getMember(0), peerA, 0, nil), false)
+	f.prepareMove(getObjectID(slotNames[0]), peerA)
+	expectEqual(t, "HasFatalHandoff with 16 shards", guard.HasFatalHandoff(f.getMember(0)), true)
+
+	f = newTolerantFixture(t, 1)
+	f.moveRows(1, peerA, rowSlots...)
+	f.markMissing(1)
+	f.runDerivation(protocol.StripePlan{ID: 1, ParitySlots: 1 << 1})
+	guard = f.stripes.GetGuard()
+	expectEqual(t, "admission of a ninth of 17 shards", guard.AdmitsHandoff(f.getMember(0), peerA, 0, nil), true)
+	f.prepareMove(getObjectID(slotNames[0]), peerA)
+	expectEqual(t, "HasFatalHandoff with 17 shards", guard.HasFatalHandoff(f.getMember(0)), false)
+}

@@ -50,13 +50,42 @@ func (d *disperser) getSpreadTarget(level protocol.SpreadLevel) int {
 	}
 }
 
-// admitsHandoff lets P5 win in two cases. An archive that promises no protection restricts only the documents of established stripes.
+// isExempt lets P5 win in two cases. An archive that promises no protection restricts only the documents of established stripes.
 // And one that has shrunk so far that no peer's return would let rotation continue admits a fatal receiver.
-func (d *disperser) admitsHandoff(shard *records.Object, receiver protocol.PeerID, target int) bool {
-	table := d.getStripes()
-	return table.GetGuard().AdmitsHandoff(shard, receiver, target, d.unapplied) ||
-		d.table.GetTargetTolerance() == 0 && !shard.Label.Object.IsParity() && !table.HasEstablishedStripe(shard) ||
+func (d *disperser) isExempt(shard *records.Object, target int) bool {
+	return d.table.GetTargetTolerance() == 0 && !shard.Label.Object.IsParity() && !d.getStripes().HasEstablishedStripe(shard) ||
 		target == 0 && d.table.CountEnrolledHolders() < minPresentHolderCount
+}
+
+func (d *disperser) admitsHandoff(shard *records.Object, receiver protocol.PeerID, target int) bool {
+	return d.getStripes().GetGuard().AdmitsHandoff(shard, receiver, target, d.unapplied) || d.isExempt(shard, target)
+}
+
+// recheckHandoff returns a replyFunc that aborts a prepared handoff whose receiver has become fatal since checkHandoff.
+// That can happen at the lowest level, which leaves no margin, and while a new leader lacks the entries of earlier terms.
+func (d *disperser) recheckHandoff(request *protocol.PrepareHandoff, reply replyFunc) replyFunc {
+	if request.Spread == protocol.SpreadUnchecked || request.Spread != protocol.SpreadRemaining && d.leader.HasAppliedEarlierTerms() {
+		return reply
+	}
+	return func(result protocol.Message) {
+		prepared, isPrepared := result.(*protocol.Prepared)
+		if !isPrepared || !d.allowsParity() {
+			reply(result)
+			return
+		}
+		refusal, isFatal := &protocol.HandoffRefusal{}, false
+		for index, ref := range request.Copies {
+			refusal.Indexes = append(refusal.Indexes, index)
+			if shard := d.leader.GetLedger().GetRecords().FindObject(ref.Object); shard != nil && !isFatal {
+				isFatal = d.getStripes().GetGuard().HasFatalHandoff(shard) && !d.isExempt(shard, 0)
+			}
+		}
+		if isFatal {
+			d.reactor.Defer(func() { d.proposeOwnCommand(&protocol.Abort{Transfer: prepared.Transfer}) })
+			result = refusal
+		}
+		reply(result)
+	}
 }
 
 // checkHandoff returns nil if the receiver may have every copy.
@@ -87,6 +116,7 @@ func (d *disperser) checkHandoff(sender protocol.PeerID, request *protocol.Prepa
 // trackHandoff makes checkHandoff count a request until the returned function has got its result.
 func (d *disperser) trackHandoff(request *protocol.PrepareHandoff, reply replyFunc) replyFunc {
 	table := d.getStripes()
+	reply = d.recheckHandoff(request, reply)
 	if table.GetStripeCount() == 0 {
 		return reply
 	}

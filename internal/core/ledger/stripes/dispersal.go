@@ -37,6 +37,10 @@ func (m shardMap) admitsMove(shards, moved shardSet, receiver protocol.PeerID, t
 	}
 	sender := m.holders[moved.getFirstIndex()]
 	m.moveShards(moved, receiver)
+	if target == 0 { // The document would stay, so every shard counts. HasFatalHandoff covers one that ends before the prepare.
+		after := m.measureSpread(shards)
+		return after.getTolerance(receiver) >= 1
+	}
 	after := m.measureLastingSpread(shards)
 	tolerance := after.getTolerance(receiver)
 	return tolerance >= target || tolerance >= 1 && after.countShardsOn(receiver) <= after.countShardsOn(sender)
@@ -48,9 +52,9 @@ func (m shardMap) admitsMove(shards, moved shardSet, receiver protocol.PeerID, t
 func (g Guard) AdmitsHandoff(shard *records.Object, receiver protocol.PeerID, target int, unapplied Moves) bool {
 	moved := getShardBit(shard.Label.Object)
 	for s := range g.table.IterateStripesOf(shard) {
-		stripeTarget := max(target, 1)
+		stripeTarget := target
 		if !s.IsEstablished && !shard.Label.Object.IsParity() {
-			stripeTarget = 1
+			stripeTarget = min(target, 1)
 		}
 		if g.findFirstEncoder(s) == receiver && g.table.ledger.Transfers.FindHandoffReceiver(shard) != receiver {
 			return false
@@ -73,6 +77,18 @@ func (g Guard) AdmitsHandoff(shard *records.Object, receiver protocol.PeerID, ta
 		}
 	}
 	return true
+}
+
+// HasFatalHandoff reports whether shard has a pending handoff after which a stripe would not survive its receiver.
+// Later entries respect that handoff, but those between AdmitsHandoff and its prepare could not.
+func (g Guard) HasFatalHandoff(shard *records.Object) bool {
+	receiver := g.table.ledger.Transfers.FindHandoffReceiver(shard)
+	for s := range g.table.IterateStripesOf(shard) {
+		if m := g.projectShards(s, g.table.mapShards(s), receiver); receiver != 0 && s.IsEncoded && !m.admitsMove(m.remaining, getShardBit(shard.Label.Object), receiver, 0) {
+			return true
+		}
+	}
+	return false
 }
 
 // findFirstEncoder returns the peer that is computing all rows of s, or zero if s has them. Its commit may precede that of a handoff.
