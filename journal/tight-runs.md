@@ -10,3 +10,5 @@ Run 1 asks the smaller question on 12 machines: what do the processors do at tha
 It left the first question open: 720 peers have 64 groups, so their repairs after a split are not paced, their directory is small, and a fifth of their connections are open already.
 
 Run 3 asks, on 12 machines again, whether a starved leader causes the refusals of run 2, and whether a transfer of its leadership ends them. On one machine, the other work starves all peers alike.
+
+Run 4 repeats the first question with the staged commit and the fixes below, and lasts for an epoch plus 80 s after the heal.

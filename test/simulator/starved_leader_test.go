@@ -7,17 +7,38 @@ import (
 	"custody/internal/core/bandwidth"
 )
 
+func (c *cluster) restartOnUnlimitedLinks() {
+	c.links.isUnlimited = true
+	for _, h := range c.hosts {
+		h.crashPeer(true)
+		h.uplinkEstimate = bandwidth.Estimate{IsMeasured: true}
+		h.startPeer()
+	}
+}
+
+func TestStarvedLeaderKeepsItsTermWhileABulkLoadAwaitsParity(t *testing.T) {
+	t.Parallel()
+	runOneSeed(t, shape{Parity: true, peerCount: 16, groupCount: 1, witnessCount: 5, objectCount: 800, clientCount: 1, epoch: 10 * time.Minute}, func(c *cluster) {
+		c.restartOnUnlimitedLinks()
+		c.RunFor(time.Minute)
+		c.loadObjectsByClass(smallObjectSize)
+		starved, _ := c.getRoles()
+		initialCount, end := c.countElections(), c.GetNow()+40*time.Second
+		starved.starveHost(time.Second, end)
+		for c.GetNow() < end {
+			status := c.queryParityStatus()
+			c.assertTrue(status.UnprotectedCount == int64(len(c.objects)) && c.countElections() == initialCount,
+				"%d elections beside %d unprotected documents, expected none beside all", c.countElections()-initialCount, status.UnprotectedCount)
+		}
+	})
+}
+
 func TestStarvedLeaderHandsOverToAnIdleVoter(t *testing.T) {
 	t.Parallel()
 	// The delays are below the election timeout, so no follower campaigns.
 	const maxSchedulingDelay = time.Second
 	runScript(t, shape{peerCount: 16, groupCount: 1, witnessCount: 5, objectCount: 40, clientCount: 1, epoch: 10 * time.Second}, func(c *cluster) {
-		c.links.isUnlimited = true
-		for _, h := range c.hosts {
-			h.crashPeer(true)
-			h.uplinkEstimate = bandwidth.Estimate{IsMeasured: true}
-			h.startPeer()
-		}
+		c.restartOnUnlimitedLinks()
 		c.loadObjects(smallObjectSize)
 		c.RunFor(time.Minute)
 		starved, followers := c.getRoles()

@@ -39,6 +39,10 @@ func (r *repairer) yieldIfStarved() {
 		return
 	}
 	state.nextPollAt = now + starvationPollInterval
+	// Encoding a bulk load would slow any leader, and each successor would begin its wait and its plan again.
+	if r.runsParity() && r.getStripes().GetUnstripedCount() > maxEarlyDocumentCount {
+		return
+	}
 	r.pollSuccessors(func(answers []successorAnswer) {
 		roundTrip := answers[0].roundTrip
 		answers = slices.DeleteFunc(answers, func(answer successorAnswer) bool {
