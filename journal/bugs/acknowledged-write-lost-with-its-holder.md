@@ -5,5 +5,5 @@
 - **Cause:** Only `import` and `put --wait-protected` waited for parity, and `import` exited with 0 whenever a group reported an obstacle.
 - **Fix:** [Every write waits](../confirmed-writes.md), and so do its retries and rclone's lookup of an unprotected version.
 - **Cost:** A lone put takes five to seven times as long, and 64 writers reach a fifth to a thirteenth of their rate. A write fails while its parity cannot be placed.
-- **Limit:** An overwrite whose holder and client both fail before its parity loses the previous version: `TestKnownIssueUnconfirmedOverwriteLosesThePreviousVersion`.
+- **Limit:** The wait alone still let [a failed overwrite lose the previous version](unconfirmed-overwrite-loses-the-previous-version.md).
 - **Test:** `TestWriteSurvivesItsHolderOnceItReportsSuccess` and the others of `test/e2e/parity/confirmation_test.go`; `TestConfirmedVersionSurvivesItsHolder`.

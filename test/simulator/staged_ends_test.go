@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"custody/internal/core/ledger/stripes"
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -186,5 +187,19 @@ func TestSnapshotHasTheStagedVersions(t *testing.T) {
 		s.waitForFullProtection(10) // No entry follows.
 		s.RunFor(5 * time.Second)
 		s.assertReplaced(followers[0], leader)
+	})
+}
+
+func TestStagedStoreIsRefusedWithinItsTimeoutAndOneAllowance(t *testing.T) {
+	t.Parallel()
+	runScript(t, stagedShape, func(c *cluster) {
+		s := newStagedScenario(c, writeOverwrite)
+		c.holdMessages(isDerivationOffer)
+		s.writer.process.Run(func() {
+			s.store = s.writer.storeObjects(c.objects[:1], largeObjectSize, false, func() { s.isDone = true })[0]
+		})
+		const uploadDuration = 5 * time.Second // The receiver first measures its uplink.
+		c.waitForCondition(operationTimeout+uploadDuration+largeObjectSize*timing.ParityDurationPerByte, "the client has its result", func() bool { return s.isDone })
+		c.assertResult(s.store, resultRefused)
 	})
 }

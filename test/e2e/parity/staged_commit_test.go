@@ -94,6 +94,20 @@ func TestOverwriteOutlastsTheLossOfItsReceiverBesideThePreviousVersion(t *testin
 	}
 }
 
+// awaitParityRefusal returns nil once write is refused for lack of parity, and an error if it succeeds.
+// On a busy machine a short timeout can end a write before it is staged, so any other failure is repeated.
+func awaitParityRefusal(write func() error) (err error) {
+	for deadline := time.Now().Add(testcluster.Timeout); time.Now().Before(deadline); {
+		if err = write(); err == nil {
+			return errors.New("a write has succeeded without parity")
+		}
+		if text := err.Error(); strings.Contains(text, "the document is unchanged: parity has not protected the new version") && strings.Contains(text, "custody status") {
+			return nil
+		}
+	}
+	return err
+}
+
 func TestRefusedOverwriteLeavesThePreviousVersionProtected(t *testing.T) {
 	t.Parallel()
 	a := startConfirmationArchive(t, "--timeout", shortTimeout.String())
@@ -106,11 +120,20 @@ func TestRefusedOverwriteLeavesThePreviousVersionProtected(t *testing.T) {
 	a.Client = a.OpenClient(a.GetClientProfilePath(), client.Options{Timeout: shortTimeout})
 	unblock, results := a.blockParity(), map[string]<-chan error{}
 	for description, write := range writers {
-		results[description] = startWrite(func() error { return write(a, "bucket/"+description) })
+		results[description] = startWrite(func() error {
+			return awaitParityRefusal(func() error { return write(a, "bucket/"+description) })
+		})
 	}
 	for _, result := range results {
-		harness.ExpectOutputText(t, fmt.Sprint(<-result), "the document is unchanged", "parity has not protected the new version", "custody status")
+		testassert.RequireNoError(t, <-result)
 	}
+	a.WaitUntil("no store is pending", func(ctx context.Context) error {
+		_, status, err := a.Admin.GetGroupStatus(ctx, 0, protocol.GetGroupStatus{IncludeTransfers: true})
+		if err == nil && slices.ContainsFunc(status.Transfers, func(transfer protocol.TransferStatus) bool { return transfer.IsStore }) {
+			err = fmt.Errorf("the transfers are %+v", status.Transfers)
+		}
+		return err
+	})
 	unblock()
 	a.Client = a.OpenClient(a.GetClientProfilePath(), client.Options{})
 	for description, version := range versions {
@@ -200,4 +223,20 @@ func TestLargeStoreWaitsForItsParityBeyondItsTimeout(t *testing.T) {
 		command.WaitForOutput().ExpectExitCode(0)
 		a.expectSurvival(name, contents, a.GetHolder(name))
 	}
+}
+
+func TestKnownIssueReleasedClientCannotDecodeACutStripe(t *testing.T) {
+	t.Parallel()
+	const name = "bucket/letter"
+	a, binaryPath := startConfirmationArchive(t), harness.BuildRelease(t, "ba9d0474")
+	testassert.RequireNoError(t, otherWriters["go-put"](a, name))
+	a.GetHolder(name).Kill()
+	a.RunCommand("get", name, "-").ExpectExitCode(0)
+	command := a.NewCommand("get", name, "-", "--timeout", "5s")
+	command.Path = binaryPath
+	output := command.WaitForOutput()
+	if output.ExitCode != 0 && output.Stdout != "" {
+		t.Errorf("the failed read has returned %q, expected no byte", output.Stdout)
+	}
+	testassert.ExpectKnownIssue(t, convertOutput(output))
 }
