@@ -23,6 +23,8 @@ type limitMonitor struct {
 	limits allowance.Limits
 
 	loadLimit atomic.Int64 // Events also read it.
+	// unallocatedBytes are those of the admitted streams whose goroutines have not created their batches yet. Only the quota stops those by itself.
+	unallocatedBytes atomic.Int64
 
 	isPauseRecorded atomic.Bool
 	isPausing       atomic.Bool
@@ -180,7 +182,8 @@ func (m *limitMonitor) saveUsage(usage allowance.Usage) {
 
 // getAvailableBytes returns the space for copies within the storage and the monthly traffic.
 func (p *Peer) getAvailableBytes() int64 {
-	return min(p.disk.store.GetAvailableBytes(), max(p.limitMonitor.loadLimit.Load()-p.disk.store.GetBusyBytes(), 0))
+	remainingLoad := p.limitMonitor.loadLimit.Load() - p.limitMonitor.unallocatedBytes.Load() // It falls only after the busy bytes have grown.
+	return min(p.disk.store.GetAvailableBytes(), max(remainingLoad-p.disk.store.GetBusyBytes(), 0))
 }
 
 // chooseLowerRate takes two limits, each of which is zero if it does not apply.

@@ -92,8 +92,13 @@ func (p *Peer) receiveTransfer(exchange *transport.Stream, header *protocol.Stre
 }
 
 func (t *incomingTransfer) ReceiveBytes(done func([]protocol.Label, error)) {
+	var objectBytes int64
+	for index := range t.header.Labels {
+		objectBytes += t.header.Labels[index].Size
+	}
+	t.peer.limitMonitor.unallocatedBytes.Add(objectBytes)
 	t.steps <- func() {
-		verified, err := t.receiveObjects()
+		verified, err := t.receiveObjects(objectBytes)
 		t.peer.host.Run(func() { done(verified, t.peer.handleWriteResult(err)) })
 	}
 }
@@ -120,18 +125,16 @@ func (t *incomingTransfer) Finish(reply protocol.Message) {
 	}
 }
 
-func (t *incomingTransfer) receiveObjects() (verified []protocol.Label, err error) {
-	byteCount := max(t.header.PaddingSize, 0)
-	for index := range t.header.Labels {
-		byteCount += t.header.Labels[index].Size
-	}
-	t.exchange.ExpectBytes(byteCount)
+func (t *incomingTransfer) receiveObjects(objectBytes int64) (verified []protocol.Label, err error) {
+	t.exchange.ExpectBytes(max(t.header.PaddingSize, 0) + objectBytes)
 	defer t.exchange.ExpectBytes(0)
 	if t.header.PaddingSize > 0 {
+		t.peer.limitMonitor.unallocatedBytes.Add(-objectBytes)
 		_, err := io.Copy(io.Discard, t.input.NextObject())
 		return nil, err
 	}
-	if t.writer, err = t.peer.disk.store.CreateBatch(t.header.Group, t.header.Transfer, t.header.Labels); err != nil {
+	t.writer, err = t.peer.disk.store.CreateBatch(t.header.Group, t.header.Transfer, t.header.Labels)
+	if t.peer.limitMonitor.unallocatedBytes.Add(-objectBytes); err != nil {
 		return nil, err
 	}
 	for index := range t.header.Labels {

@@ -116,8 +116,6 @@ type Outcome struct {
 	IsIsolated bool
 	// Commit identifies the command in the leader's reply to a Commit. A ledger never sets it.
 	Commit HistoryPoint
-	// IsProtected means that each document of a store that lacks StoreItem.IsRepeatable had its parity at the commit.
-	IsProtected bool
 }
 
 // Abort closes a pending transfer. It competes with Commit, and the first in the log wins.

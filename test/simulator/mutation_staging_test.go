@@ -29,7 +29,7 @@ var stagingMutations = []mutation{
 		original: "stripes.GetStaging(l.stripes).CommitVersion(", replacement: "func(stripes.Staging, ...any) {}(stripes.GetStaging(l.stripes), ",
 	},
 	{
-		name: "S2 client takes a repeatable item for protected", file: "core/operation/write.go", tests: "TestParitySeeds",
+		name: "S2 client takes a repeatable item for protected", file: "core/operation/store.go", tests: "TestParitySeeds",
 		original: "&& !w.item.IsRepeatable", replacement: "",
 	},
 	{

@@ -95,7 +95,7 @@ func (l *Ledger) commitTransfer(entry *protocol.LogEntry, command *protocol.Comm
 		return protocol.NewError(protocol.CodeDenied, "peer %s is not the receiver of transfer %d", entry.Caller.ID, pending.ID)
 	}
 	l.transfers.CloseTransfer(pending)
-	outcome := &protocol.Outcome{Transfer: pending.ID, Codes: pending.Codes, EarlierVersions: pending.EarlierVersions, IsProtected: pending.RequiresProtection}
+	outcome := &protocol.Outcome{Transfer: pending.ID, Codes: pending.Codes, EarlierVersions: pending.EarlierVersions}
 	for _, index := range pending.ListUnverifiedIndexes(command) {
 		outcome.Codes[index] = protocol.CodeCorrupt
 	}

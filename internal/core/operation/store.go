@@ -229,6 +229,9 @@ func (s *store) sendObjects(prepared *protocol.Prepared) {
 		if w.isRunning() {
 			w.doubtingStore, w.labelIndex, w.since, w.needsRenewal = s, len(bodies), new(s.command.Token.Since), true
 		}
+		if prepared.RequiresProtection && !w.item.IsRepeatable && !w.item.Object.IsChunk() {
+			w.protectedVersion = protocol.Version(prepared.Transfer)
+		}
 		bodies = append(bodies, w.body)
 		header.Labels = append(header.Labels, protocol.Label{
 			Object: w.item.Object, Transfer: prepared.Transfer, Version: protocol.Version(prepared.Transfer), Size: w.item.Size, Digest: w.item.Digest,

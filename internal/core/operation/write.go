@@ -21,7 +21,8 @@ type Write struct {
 	version       protocol.Version // Not zero once the write is applied.
 	lastError     error
 	isRepeated    bool // Another request with the item's key created version.
-	isProtected   bool // version had its parity at its commit.
+	// protectedVersion is that of the last stream, if its group commits it only with its parity.
+	protectedVersion protocol.Version
 	// since is a position from before the write could first take effect. It is nil until the write has been streamed.
 	since *protocol.Position
 
@@ -64,7 +65,7 @@ func (w *Write) HasOutdatedKey() bool { return w.hasOutdatedKey }
 func (w *Write) IsRepeated() bool { return w.isRepeated }
 
 // IsProtected reports whether the version of GetResult survived the loss of any one peer when it was committed.
-func (w *Write) IsProtected() bool { return w.isProtected }
+func (w *Write) IsProtected() bool { return w.version != 0 && w.version == w.protectedVersion }
 
 // GetResult returns the version that an ended write created.
 // Unless the error has CodeOutcomeUnknown, the write was not applied and never will be.
@@ -143,7 +144,7 @@ func (w *Write) recordResult(outcome *protocol.Outcome, index int) {
 	}
 	w.doubtingStore, w.lastError = nil, newWriteError(code, w.item.Precondition)
 	if code == protocol.CodeOK {
-		w.version, w.isProtected = version, outcome.IsProtected && !w.isRepeated && !w.item.IsRepeatable && !w.item.Object.IsChunk()
+		w.version = version
 	}
 	if code == protocol.CodeKeyOutdated && w.renewer != nil && !w.hasOutdatedKey {
 		w.hasOutdatedKey, w.needsRenewal = true, true

@@ -58,8 +58,9 @@ func TestOnlyTheEncoderOfAPendingDerivationGetsKeysAndColumns(t *testing.T) {
 	request := &protocol.ColumnRequest{Transfer: pending.ID, Columns: columns, Length: -1}
 	confirmation := &protocol.ConfirmColumns{Requester: encoder.Caller, Transfer: pending.ID, Columns: columns}
 
-	if header, isHeader := encoder.getReply(holder, dataPath, request).(*protocol.ColumnHeader); !isHeader || header.Length != work.Jobs[0].Stripe.Length {
-		t.Errorf("the encoder gets the header %+v, expected one of %d bytes", header, work.Jobs[0].Stripe.Length)
+	memberLength := protocol.MinColumnCount * work.Jobs[0].Stripe.Length // A lone member is all columns of its stripe.
+	if header, isHeader := encoder.getReply(holder, dataPath, request).(*protocol.ColumnHeader); !isHeader || header.Length != memberLength {
+		t.Errorf("the encoder gets the header %+v, expected one of %d bytes", header, memberLength)
 	}
 	if header, isHeader := encoder.getReply(others[0], dataPath, request).(*protocol.ColumnHeader); !isHeader || header.Holder != holder.ID || header.Length != 0 {
 		t.Errorf("another peer sends the header %+v, expected a redirect to %s", header, holder.ID)
