@@ -41,6 +41,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [A read races its holder against a decoder](decoding-reads.md)
 - [One rule for "protected"](protected-rule.md)
 - [A write waits for its parity](confirmed-writes.md)
+- [Writes beside absent holders](writes-beside-absent-holders.md)
 - [The staged commit](staged-commit.md)
 - [Checking the staged commit](staged-commit-checks.md)
 - [One measure of a stripe](stripe-tolerance.md)

@@ -41,7 +41,7 @@ No write failed. Home links were not measured.
 | `split`, the whole run | 96% | 65% |
 | `split`, the 10 s after the heal | 96% | 25% |
 
-The cause of the drop after the heal is not known yet.
+[Writes beside absent holders](writes-beside-absent-holders.md) has the causes.
 
 The client asks again after a tenth of the wait so far, and at least 10 ms. The waits of one group share a request every 5 ms.
 Polling is not the cost: with a floor of 150 ms, the peers spent 72 to 77 ms of processor time on each of 64 concurrent writes, against 69 to 94 ms, in four alternating runs.

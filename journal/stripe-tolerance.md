@@ -17,7 +17,7 @@ A split, a short absence, a bulk delete, a restriping, slow disks, large files o
 | When may it break the rule? | When late; when no other receiver answers | When a search finds no other receiver, and none was busy. Under overload everything is late. It then falls back to a tolerance of 1, and then to a remaining one of 1. |
 | What moves to restore the spread? | The holder's whole batch; the named shards | The named shards. A batch can have 1,024 rows, of which one matters. |
 
-A member beside the row of its own slot counts as one spare shard for a handoff, but on both holders. Either may end at any time, and that entry then cannot lower what the handoffs have kept.
+Above the lowest level, a member beside the row of its own slot counts as one spare shard for a handoff, but on both holders. Either may end at any time, and that entry then cannot lower what the handoffs have kept.
 
 ## Wrong guesses
 
@@ -35,7 +35,8 @@ Now the lowest level, `SpreadRemaining`, checks only that the receiver's loss le
 - Three present holders keep P5: two receivers that each have 8 of 16 shards leave none for the sender.
 - The refusal names the receivers that are fatal for *all* refused copies. With those of the first, one stuck document would keep its whole batch in place.
 - A learner's copies are checked too. Its group stops waiting for them by its own rules.
-- An archive with two enrolled holders is exempt, because no return would end the wait.
+- An archive with two enrolled holders is exempt, because no return would end the wait. One without a target restricts only established stripes: its only fast receiver may be the encoder.
+- The lowest level [counts every remaining shard](bugs/filled-slots-made-a-receiver-look-fatal.md). With two of seven holders left, 16 of 128 simulated documents are then overdue.
 - Not built: moving a row to the sender first, to make room on the receiver. It fails once fills have put 8 shards on each of two holders, because a swap then passes through 9.
 
 ## Cost
