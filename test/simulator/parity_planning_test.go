@@ -88,11 +88,12 @@ func TestAwaitedDocumentIsProtectedAtOnce(t *testing.T) {
 	runScript(t, size, func(c *cluster) {
 		c.RunFor(time.Minute)
 		c.storeObjectAt(0)
-		c.waitForCondition(15*time.Second, "the document is protected", func() bool {
+		deadline := c.GetNow() + 15*time.Second
+		c.waitForCondition(deadline-c.GetNow(), "the document is protected", func() bool {
 			reply := c.awaitProtection(c.objects[0])
 			return reply.Obstacle == protocol.ObstacleNone && reply.States[0] == protocol.ProtectionComplete
 		})
-		c.waitUntil(5*time.Second, c.checkFullProtection)
+		c.waitUntil(min(deadline-c.GetNow(), 5*time.Second), c.checkFullProtection)
 	})
 }
 
@@ -284,7 +285,7 @@ func TestRestripingEndsAlthoughEachPlanStartsOneStripe(t *testing.T) {
 	runScript(t, size, func(c *cluster) {
 		c.setRotationPaused(true)
 		c.runOperations(len(c.objects), func(cl *client, index int, done func()) {
-			cl.storeObjects(c.objects[index:index+1], int64(smallObjectSize*(4-index/32*3)), false, done)
+			cl.importObjects(c.objects[index:index+1], int64(smallObjectSize*(4-index/32*3)), done)
 		})
 		c.waitForFullProtection(3)
 		c.RunFor(2 * c.epoch)

@@ -272,7 +272,8 @@ func TestParityOnWhichADocumentDependsIsNotReleased(t *testing.T) {
 		c.loadPausedArchive()
 		c.limitStorage(0.86)
 		spare := c.joinPeer()
-		spare.disk.quota = 9 * spaceDocumentSize / 2 // The four rows that must stay exceed placement.MaxParityShare of it, above which only documents enter.
+		const rowSize = spaceDocumentSize / protocol.MinColumnCount
+		spare.disk.quota = 9 * rowSize / 2 // The four rows that must stay exceed placement.MaxParityShare of it, above which only documents enter.
 		c.getHolder(c.objects[0]).destroyHost()
 		c.waitForCondition(5*c.epoch, "the holder is marked", func() bool { return len(c.oracle.groups[0].ledger.GetStripes().ListMissingHolders()) > 0 })
 		evacuating := slices.DeleteFunc(c.listHolders(), func(h *host) bool { return h == spare || !h.isRunning() })
@@ -335,11 +336,11 @@ func TestLargeParityMakesNoDocumentLate(t *testing.T) {
 		c.objects = c.objects[1:]
 		c.Conditions.MaxLatency = 80 * time.Millisecond
 		for batch := range slices.Chunk(c.objects, 1) {
-			c.runOperations(1, func(cl *client, _ int, done func()) { cl.storeObjects(batch, homeDocumentSize, false, done) })
+			c.runOperations(1, func(cl *client, _ int, done func()) { cl.importObjects(batch, homeDocumentSize, done) })
 		}
 		c.RunFor(4 * c.epoch)
 		c.runOperations(1, func(cl *client, _ int, done func()) {
-			cl.storeObjects([]protocol.ObjectID{large}, largeSize, false, done)
+			cl.importObjects([]protocol.ObjectID{large}, largeSize, done) // A staged store would return only after the encoding.
 		})
 		storedAt := c.GetNow()
 		c.waitForCondition(10*time.Minute, "the large document is protected", func() bool {
@@ -348,7 +349,7 @@ func TestLargeParityMakesNoDocumentLate(t *testing.T) {
 				c.assertTrue(holdDuration <= c.epoch+15*time.Second, "document %s has been held for %s", id, holdDuration)
 			}
 			record, _ := c.oracle.groups[c.getGroup(large)].ledger.GetProtectedRecord(large)
-			return record.IsProtected
+			return record.IsProtected && c.isEstablished(large)
 		})
 		t.Logf("the large document is protected after %s", c.GetNow()-storedAt)
 	})

@@ -21,7 +21,7 @@ type writeLoad struct {
 
 // windowFigures describes a writeLoad.
 type windowFigures struct {
-	windows                     []time.Duration // Sorted. From each acknowledgement to the protection of that version, unless another has replaced it first.
+	windows                     []time.Duration // Sorted. From the start of each acknowledged write to the protection of that version, unless another has replaced it first.
 	writeCount, derivationCount int
 	streamCount                 int
 	maxParitySize               int64
@@ -71,27 +71,28 @@ func (c *cluster) measureWindows(load writeLoad) (figures windowFigures) {
 	if load.hotCount > 0 {
 		written = c.objects[:load.hotCount]
 	}
-	acknowledgedAt, isWriting := map[protocol.ObjectID]time.Duration{}, map[protocol.ObjectID]bool{}
+	requestedAt, isWriting := map[protocol.ObjectID]time.Duration{}, map[protocol.ObjectID]bool{}
 	end, nextWriteAt := c.GetNow()+load.duration, c.GetNow()
-	for sampleIndex := 0; c.GetNow() < end || len(acknowledgedAt)+len(isWriting) > 0; sampleIndex++ {
-		c.assertTrue(c.GetNow() < end+3*c.epoch, "%d versions are unprotected 3 epochs after the last write", len(acknowledgedAt))
+	for sampleIndex := 0; c.GetNow() < end || len(requestedAt)+len(isWriting) > 0; sampleIndex++ {
+		c.assertTrue(c.GetNow() < end+3*c.epoch, "%d versions are unprotected 3 epochs after the last write", len(requestedAt))
 		for ; nextWriteAt <= min(c.GetNow(), end); nextWriteAt += time.Duration(c.Random.ExpFloat64() * float64(load.meanInterval)) {
 			if id := written[c.Random.IntN(len(written))]; !isWriting[id] {
 				isWriting[id] = true
-				delete(acknowledgedAt, id)
+				delete(requestedAt, id)
 				var op *operation
+				startedAt := c.GetNow()
 				c.clients[0].process.Run(func() {
 					op = c.clients[0].storeObjects([]protocol.ObjectID{id}, load.documentSize, false, func() {
 						c.assertResult(op, resultOK)
 						delete(isWriting, id)
-						acknowledgedAt[id] = c.GetNow()
+						requestedAt[id] = startedAt
 						figures.writeCount++
 					})[0]
 				})
 			}
 		}
 		c.RunFor(samplingInterval)
-		maps.DeleteFunc(acknowledgedAt, func(id protocol.ObjectID, at time.Duration) bool {
+		maps.DeleteFunc(requestedAt, func(id protocol.ObjectID, at time.Duration) bool {
 			if c.isProtected(id) {
 				figures.windows = append(figures.windows, c.GetNow()-at)
 			}
