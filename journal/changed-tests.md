@@ -635,3 +635,50 @@ These changes followed that review:
 | `TestDocumentsOfEverySizeSurviveRepeatedRebuilds` | It counts the holder's documents after the kill, and still expects exactly that many rebuilds. | It once counted 7 and saw 6. The spread of a stripe can move a document while rotation is paused. |
 | `browser.OpenPage` | Temporary directories are removed after the browser has ended. | A refused download once raced with that removal. |
 | `TestSalvageRefusesAReceiverWithoutSpaceForParity` | It repeats the command while that does not know the new receiver. | It once failed so, probably because gossip beside six dead peers had not reached the command's contact. |
+
+## Since `b7a371d7`
+
+A reader who wrote none of the changes compared each with its former version, and injected bugs into seven tests. The changes that are not listed were mechanical, or only stricter.
+The rules that changed: the staged commit, protection from a stripe's commit, cut stripes, and no handoff to a fatal receiver.
+
+| Test | Change | Reason | Verdict |
+|---|---|---|---|
+| The simulator's setups, and its batches of stores | They import. | Only an import commits before its parity. | As strict. |
+| Waits for protection before a fault | They also wait for the dispersal. | That was part of protection. | As strict. Other limits on the time to protection no longer cover the dispersal. |
+| `TestFrequentlyOverwrittenDocumentStarvesNoOther`, `TestBulkLoadGoesBeforeItsEncodingForHalfAnEpoch`, `TestImportStoresAgainWhatIsLostBeforeItsProtection` | A delete and an import replace the overwrite. | They hold or count derivations. | As strict. |
+| `TestFrequentlyOverwrittenDocumentCausesFewDerivations` | Now `…CausesOneDerivationForEachWrite`, with 25 writes instead of 50. | Each write awaits a stripe. | **Weaker, by design.** One seed has 48 writes. |
+| `TestStripingWaitsForTheImportOfOtherGroups` | 16 documents a store instead of 2, and a leader outside the importing group. | The leader noticed the import by chance. | **Weaker:** the former test fails, since a leader misses a slow import. It still fails without the rule. |
+| `stopWorkload` | It waits 138 s longer with parity. | The allowance of a staged store. | **Weaker, by design,** on the duration of the last stores. |
+| The oracle's P5 | It excuses a fatal receiver. | The new rule. | **Weaker, by design.** It also excuses receivers in a stripe that cannot decode. |
+| The oracle's T2 and E5 | A stripe owes 1 until it is established. Nothing is owed to a write under `parity=off`, nor a target below six holders. | T1; the other two rules are older. | Stricter for new stripes. It trusts the ledger's `IsEstablished`. |
+| The oracle's E6, and `decodeBody` | They accept the column of a pending store, and of a member that ended during the read. | Staging; the client decodes by slot. | As narrow as their reasons. |
+| The oracle's spare copies | A damaged copy may stay if its holder is destroyed and nothing decodes it. | E1. | The former check was wrong. |
+| The oracle's failed reads | Only a reread clears one. | A concurrent read did. | A report after one failure still fails the run. |
+| `TestUndispersedStripeRestrictsNoDocument`, `TestParityStaysOnItsEncoderIfOneHolderWouldGetTooMuch` | Now `TestUndispersedStripeKeepsAMemberOnlyFromItsEncoder`; the document is protected. | T1. | As strict for the new rule. |
+| Six tests in `e2e/parity/confirmation_test.go` | They use format 1. | Only there is a version visible during its wait. | The same assertions. Format 2 has its own tests, but none of a depositor's evidence after a retry. |
+| `TestAbsentPeersDoNotWaiveTheWait`, `TestRunningClientWaitsOnceParityIsOn` | They expect a refusal. | The staged commit. | As strict. |
+| `TestKnownIssueDepositorCannotStoreALostDocumentAgain` | Removed. | Deposits are staged. | Untested in format 1, where it remains. |
+| The known issues of the unconfirmed overwrite, the last holder and lone writes | Inverted. | Fixed. | Stricter. |
+| The known issues of slow disks and of an encoder's slow uplink | They count failed stores, and await the dispersal on a quarter of the rate. | Staging; shorter rows. | They still show their cases. |
+| `TestPartialStripeWaits…`, `TestDocumentWhoseParityFitsNowhere…`, `TestUpgradeCountsThePartialStripe…`, `TestLargeParityStreamYields…` | Larger documents. The last constructs its case. | Shorter rows. | As strict. The first and the last fail without their rules. |
+
+The reader restored five tests. **Nobody else has checked these changes.**
+
+| Test | It missed | Now |
+|---|---|---|
+| `TestOrdinaryWritesAreProtectedWithinSeconds` | Everything: its windows began at results, which now follow the parity. | They begin at the request. |
+| `TestParityOnWhichADocumentDependsIsNotReleased` | Its mutation, since the rows had become shorter. | The spare peer has space for 4.5 of those rows. |
+| `TestLargeParityMakesNoDocumentLate` | It failed, since its staged store outlasted the harness's timeout. | It imports, and checks until the dispersal, with the same limits. One run with a staged store also kept them. |
+| `TestRestripingEndsAlthoughEachPlanStartsOneStripe` | Its packing, since staged stores get small stripes. Its mutation was still caught. | It imports. |
+| `TestAwaitedDocumentIsProtectedAtOnce` | A dispersal after 15 to 20 s. | It has 15 s in all. |
+
+The last changes of the previous section had no second reader:
+
+| Test | Verdict |
+|---|---|
+| `TestStatusAgreesWithTheShardsOnTheDisks` | As strict: it expects an unprotected document exactly at a tolerance of 0. |
+| `TestEveryReadDecodesWhenItsHolderFails` | The same reads. **Weaker on the flag:** "unprotected" passes until the repair, also where it is wrong. |
+| `TestDocumentsOfEverySizeSurviveRepeatedRebuilds` | As strict: the count is still exact. |
+| `TestReleasedParityBesideAnUnnoticedLossOfAHolderLosesNoDocument` | A harder case. Its mutation loses 100 documents. |
+| `TestParityOnWhichADocumentDependsIsNotReleased` | The same assertions, but see above. |
+| `TestSalvageRefusesAReceiverWithoutSpaceForParity` | As strict: only an unknown receiver is retried. |
