@@ -29,6 +29,10 @@ const (
 	maxAwaitedSyncDuration = 250 * time.Millisecond
 	storeYieldDuration     = 5 * time.Second
 	rotationTurnDuration   = time.Second
+	// A rate from a few small syncs may be that of a cache. The stores of at least minBurstStoreSize that have begun within storeBurstPeriod
+	// therefore have at most twice what the disk has recently written, and one store more. After that period their own delay shows.
+	storeBurstPeriod  = 2 * maxStoreDiskDelay
+	minBurstStoreSize = 2 << 20
 	// maxDiskBacklog bounds the effect of a rate that was measured during one stall.
 	maxDiskBacklog = 10 * time.Second
 )
@@ -95,6 +99,20 @@ func (a *diskAdmission) isBusy(now reactor.Instant, disk writemeter.Load, reserv
 		delay = max(delay, a.rotationResumesAt-now)
 	}
 	return maxDelay > 0 && delay > maxDelay
+}
+
+// exceedsStoreBurst reports whether offer is for a large store that must wait until the disk has shown that it can write the earlier ones.
+func exceedsStoreBurst(now reactor.Instant, disk writemeter.Load, transfers []*incomingTransfer, offer *protocol.Offer) bool {
+	if !isThrottledStore(offer.Purpose, offer.ByteCount) {
+		return false
+	}
+	var byteCount int64
+	for _, incoming := range transfers {
+		if incoming.isArriving() && incoming.purpose == protocol.PurposeStore && incoming.byteCount >= minBurstStoreSize && now-incoming.startedAt < storeBurstPeriod {
+			byteCount += incoming.byteCount
+		}
+	}
+	return float64(byteCount) > 2*disk.RecentCost
 }
 
 // recordAwaitedSync takes the duration of a sync for which a client waits. Even one transfer of rotation at a time can make that too slow.

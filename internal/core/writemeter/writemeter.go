@@ -26,6 +26,8 @@ type Load struct {
 	Rate float64
 	// Delay is the time that the running syncs need at Rate, or the age of the oldest if that is greater.
 	Delay time.Duration
+	// RecentCost is the cost that the disk has completed in about the last three seconds.
+	RecentCost float64
 }
 
 // Meter is not safe for concurrent use. Each parameter now is the time since one origin, and must not decrease.
@@ -48,10 +50,15 @@ func (m *Meter) BeginSync(now time.Duration, byteCount int64) (endSync func(now 
 	return func(now time.Duration) {
 		index := slices.Index(m.startTimes, startedAt)
 		m.startTimes, m.pendingCost = slices.Delete(m.startTimes, index, index+1), m.pendingCost-cost
-		weight := math.Exp2(-(now - m.completedAt).Seconds() / halfLife.Seconds())
+		weight := m.getWeight(now)
 		m.completedCost, m.busySeconds = weight*m.completedCost+cost, weight*m.busySeconds+(now-m.busySince).Seconds()
 		m.busySince, m.completedAt = now, now
 	}
+}
+
+// getWeight returns the share of the completed syncs that still counts at now.
+func (m *Meter) getWeight(now time.Duration) float64 {
+	return math.Exp2(-(now - m.completedAt).Seconds() / halfLife.Seconds())
 }
 
 // GetLoad returns the state of the disk at now.
@@ -59,6 +66,7 @@ func (m *Meter) GetLoad(now time.Duration) Load {
 	load := Load{Rate: assumedRate}
 	if m.completedCost > 0 {
 		load.Rate = m.completedCost / max(m.busySeconds, time.Microsecond.Seconds())
+		load.RecentCost = m.getWeight(now) * m.completedCost
 	}
 	if len(m.startTimes) > 0 {
 		load.Delay = max(now-m.startTimes[0], load.GetDuration(m.pendingCost))
