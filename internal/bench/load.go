@@ -73,12 +73,27 @@ func (b *benchmark) loadObjects(ctx context.Context) error {
 		if remaining = round.failed; len(remaining) > 0 {
 			b.ReportProgress("repeating %d stores: %v", len(remaining), round.lastError)
 			load.RetryCount += int64(len(remaining))
+			remaining = b.selectUnstoredObjects(ctx, remaining, load.Start)
 		}
 	}
 	load.End = time.Now()
 	load.Fragmentation = *b.fragmentArchive(ctx)
 	b.updateResult(func(result *Result) { result.Load = load })
 	return ctx.Err()
+}
+
+// selectUnstoredObjects omits the indexes whose failed store has taken effect since start, as a repeated import does.
+// Their repetition would be an overwrite, which waits for parity.
+func (b *benchmark) selectUnstoredObjects(ctx context.Context, indexes []int32, start time.Time) []int32 {
+	var round loadRound
+	concurrency.VisitIndexes(ctx, len(indexes), b.Concurrency, func(position int) {
+		record, err := b.client.StatRecord(ctx, b.Dataset.GetName(int(indexes[position])))
+		if err == nil && record.ModifiedAt.Before(start.Truncate(time.Millisecond)) {
+			err = client.ErrNotFound
+		}
+		round.recordStore(indexes[position], err)
+	})
+	return round.failed
 }
 
 func (b *benchmark) selectLoadedObjects() (indexes []int32) {
