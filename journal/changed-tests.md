@@ -662,7 +662,7 @@ The rules that changed: the staged commit, protection from a stripe's commit, cu
 | The known issues of slow disks and of an encoder's slow uplink | They count failed stores, and await the dispersal on a quarter of the rate. | Staging; shorter rows. | They still show their cases. |
 | `TestPartialStripeWaits…`, `TestDocumentWhoseParityFitsNowhere…`, `TestUpgradeCountsThePartialStripe…`, `TestLargeParityStreamYields…` | Larger documents. The last constructs its case. | Shorter rows. | As strict. The first and the last fail without their rules. |
 | `TestOnlyTheEncoderOfAPendingDerivationGetsKeysAndColumns` | It expects four times the stripe's length. | Cut stripes. | As strict. |
-| `TestRunningClientWaitsOnceParityIsOn`, and the new `TestRefusedOverwriteLeavesThePreviousVersionProtected` | They repeat a put that fails for another reason than parity. | A short timeout expired on a busy machine. | **Weaker:** a wrong first error passes, and the former no longer checks `ErrRefused`. A success without parity still fails. |
+| `TestRunningClientWaitsOnceParityIsOn`, and the new `TestRefusedOverwriteLeavesThePreviousVersionProtected` | Their writes have a timeout of 10 s instead of 3. | A receiver counts as stalled after half of the timeout, which a busy machine reached before the write was staged. | They first repeated failed puts, which was weaker. The single attempt and its assertions are restored. |
 | `TestRotationWaitsOnlyWhileEveryReceiverIsFatal`, which is new | Its limit omits two requests for each committed handoff. | More receivers are admitted. | **More lenient,** but it still bounds the futile requests. |
 
 The reader restored five tests. **Nobody else has checked these changes.**

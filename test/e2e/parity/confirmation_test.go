@@ -394,17 +394,13 @@ func TestRunningClientWaitsOnceParityIsOn(t *testing.T) {
 	t.Parallel()
 	a := startConfirmationArchive(t)
 	a.RunCommand("settings", "set", "parity=off").ExpectExitCode(0)
-	archive := a.OpenClient(a.GetClientProfilePath(), client.Options{Timeout: shortTimeout})
-	a.WaitUntil("a put succeeds within the short timeout", func(ctx context.Context) error {
-		_, err := harness.PutText(ctx, archive, "bucket/before", letterText, client.PutOptions{})
-		return err
-	})
+	archive := a.OpenClient(a.GetClientProfilePath(), client.Options{Timeout: refusalTimeout})
+	testassert.RequireValue(harness.PutText(t.Context(), archive, "bucket/before", letterText, client.PutOptions{}))
 	a.blockParity()
 	a.RunCommand("settings", "set", "parity=on").ExpectExitCode(0)
-	testassert.RequireNoError(t, awaitParityRefusal(func() error {
-		_, err := harness.PutText(t.Context(), archive, "bucket/after", letterText, client.PutOptions{})
-		return err
-	}))
+	if _, err := harness.PutText(t.Context(), archive, "bucket/after", letterText, client.PutOptions{}); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("a put without parity returned %v, expected ErrRefused", err)
+	}
 }
 
 func TestBulkWriterFillsItsStripes(t *testing.T) {

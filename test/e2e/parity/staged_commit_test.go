@@ -94,46 +94,27 @@ func TestOverwriteOutlastsTheLossOfItsReceiverBesideThePreviousVersion(t *testin
 	}
 }
 
-// awaitParityRefusal returns nil once write is refused for lack of parity, and an error if it succeeds.
-// On a busy machine a short timeout can end a write before it is staged, so any other failure is repeated.
-func awaitParityRefusal(write func() error) (err error) {
-	for deadline := time.Now().Add(testcluster.Timeout); time.Now().Before(deadline); {
-		if err = write(); err == nil {
-			return errors.New("a write has succeeded without parity")
-		}
-		if text := err.Error(); strings.Contains(text, "the document is unchanged: parity has not protected the new version") && strings.Contains(text, "custody status") {
-			return nil
-		}
-	}
-	return err
-}
+// refusalTimeout is the timeout of a write that must be staged before it ends. A receiver counts as stalled after half
+// of it, which shortTimeout would let a busy machine reach.
+const refusalTimeout = 10 * time.Second
 
 func TestRefusedOverwriteLeavesThePreviousVersionProtected(t *testing.T) {
 	t.Parallel()
-	a := startConfirmationArchive(t, "--timeout", shortTimeout.String())
+	a := startConfirmationArchive(t, "--timeout", refusalTimeout.String())
 	a.gateway.StoreObject(t, "/bucket/source", letterText)
-	writers, versions := listOverwriters(shortTimeout), map[string]client.Version{}
+	writers, versions := listOverwriters(refusalTimeout), map[string]client.Version{}
 	for description := range writers {
 		versions[description] = a.storePrevious("bucket/" + description)
 	}
 	a.WaitForDispersal()
-	a.Client = a.OpenClient(a.GetClientProfilePath(), client.Options{Timeout: shortTimeout})
+	a.Client = a.OpenClient(a.GetClientProfilePath(), client.Options{Timeout: refusalTimeout})
 	unblock, results := a.blockParity(), map[string]<-chan error{}
 	for description, write := range writers {
-		results[description] = startWrite(func() error {
-			return awaitParityRefusal(func() error { return write(a, "bucket/"+description) })
-		})
+		results[description] = startWrite(func() error { return write(a, "bucket/"+description) })
 	}
 	for _, result := range results {
-		testassert.RequireNoError(t, <-result)
+		harness.ExpectOutputText(t, fmt.Sprint(<-result), "the document is unchanged", "parity has not protected the new version", "custody status")
 	}
-	a.WaitUntil("no store is pending", func(ctx context.Context) error {
-		_, status, err := a.Admin.GetGroupStatus(ctx, 0, protocol.GetGroupStatus{IncludeTransfers: true})
-		if err == nil && slices.ContainsFunc(status.Transfers, func(transfer protocol.TransferStatus) bool { return transfer.IsStore }) {
-			err = fmt.Errorf("the transfers are %+v", status.Transfers)
-		}
-		return err
-	})
 	unblock()
 	a.Client = a.OpenClient(a.GetClientProfilePath(), client.Options{})
 	for description, version := range versions {
