@@ -91,12 +91,17 @@ func (c *cluster) assertNoHolderIsFatal() {
 
 func TestCleanStopsMakeNoHolderFatal(t *testing.T) {
 	t.Parallel()
-	runOneSeed(t, nightShape, func(c *cluster) {
+	size := nightShape
+	size.objectCount = 16 // With more, the cap on the load of a stopping peer's receivers would keep the documents too.
+	runOneSeed(t, size, func(c *cluster) {
 		c.loadProtectedObjects(smallObjectSize)
-		for _, holder := range c.drawHolders(c.peerCount - c.witnessCount - 1) {
+		stopped := c.drawHolders(c.peerCount - c.witnessCount - 1)
+		for _, holder := range stopped {
+			c.RunFor(2 * c.epoch) // Fills move the slots of the stopped holders to the others.
 			c.stopHosts([]*host{holder}, time.Minute)
 			c.assertNoHolderIsFatal()
 		}
+		c.assertTrue(c.countDocumentsOn(stopped[len(stopped)-1]) > 0, "the last stopped peer has kept no document, so the test shows nothing")
 	})
 }
 
