@@ -193,6 +193,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Every figure of one machine, against both baselines](one-machine-figures.md)
 - [Figures before parity](figures-before-parity.md)
 - [What parity costs on one machine](dense-with-parity.md)
+- [The cost of a protected write](protected-writes.md)
 - [The dense peak: a window, and fewer disk requests](dense-peak.md)
 - [Two runs on 100 machines](hundred-machines.md)
 - [The run on 1,000 machines](thousand-machines.md)

@@ -25,7 +25,7 @@ Above the lowest level, a member beside the row of its own slot counts as one sp
 - **A row off its encoder is always reachable.** In a full archive the fill used the space of documents, and its rows could go nowhere. The fill is now offered as parity first. Two searches without space make the leader log that the archive is full, and a delete then needs only T1.
 - **A successor may have rows on its encoder.** By holders that is right, but it left two spare shards where the old stripe had eight. A successor must be dispersed.
 - **Every stripe may restrict its members.** On 18 simulated homes with mixed uplinks, 3,258 of 17,730 handoffs were refused for stripes that were not yet established, and went to slower peers. The longest hold of five seeds rose from 71 to 86 s to 89 to 116 s. Only an established stripe now restricts a document, and six seeds give 74 to 88 s.
-- **The exact measure makes "established" unnecessary.** A stripe whose rows are all on an encoder other than the holder already survives any one peer, so a store could be confirmed a handoff earlier. That is left for the work on the latency of stores.
+- **The exact measure makes "established" unnecessary.** A stripe whose rows are all on an encoder other than the holder already survives any one peer, so a store could be confirmed a handoff earlier. [T1 now does that](protected-writes.md).
 
 ## The last holders
 
