@@ -73,6 +73,16 @@ We found no way for a program to avoid the inode write, because every write chan
 
 We did not find why the second sample is always the lowest; the host may then write back the load.
 
+With 64 groups at `4d510f3e`, `340000 5s,2250ms --warmup 10s` and `800000 4s --warmup 25s` alternated likewise. Our timeout ended the first run of `ba9d0474`, on a disturbed host. The other audits were clean.
+
+| Due | Thousand handoffs/s | `ba9d0474` | Two-copy p99, s | `ba9d0474` | Writes answered | `ba9d0474` | Fullest peer over the mean | `ba9d0474` |
+|---|---|---|---|---|---|---|---|---|
+| 68,000 | All | All | 0.04, 0.05, 0.06 | 0.09, 0.06 | All | All | 1.4 | 1.3, 1.5 |
+| 151,000 | 148, 134, 145 | 114, 106 | 0.9, 1.1, 0.9 | 4.6, 5.8 | All | All | 1.6, 1.8, 1.5 | 1.5, 1.4 |
+| 200,000, of 800,000 documents | 137, 115, 115 | 133, 74 | 1.9, 2.9, 3.7 | 17, 22 | All | 80, 55% | **3.6, 2.9, 3.0** | 1.4, 1.4 |
+
+**In a long overload the loads become uneven, which is new.** The window is the probable cause: a full peer sends no faster than an empty one. A window in proportion to the load has not been tried.
+
 | 250,000 due | |
 |---|---|
 | An epoch's 500,000 handoffs | 2.6 s. The limit is 1.7 s for the bytes, and 2.4 s with the requests. |
@@ -88,4 +98,4 @@ The peers wait for the disk. The last ones are probably those that hold the most
 
 - **250,000 needs half as many requests**, or a second disk. A transfer has three fsyncs with their read-backs, and ten appends, and nearly half of all transfers are the rows of overwrites. Without overwrites the rate was 4 to 8% higher.
 - **Parity's rotation yields to documents.** In an overload it adds 13 to 18% to the network's bytes instead of 25 to 30%, so the rate that keeps up with everything is lower than the peak.
-- **An archive beyond the host's limit** gets 94,000 to 170,000 a second on these machines, whatever the peers do.
+- **An archive beyond the host's limit** gets 115,000 to 137,000 a second on these machines. The bare writers' slow phase allows only about 80,000.
