@@ -1,10 +1,12 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"custody/internal/core/bandwidth"
+	"custody/test/testassert"
 )
 
 func (c *cluster) restartOnUnlimitedLinks() {
@@ -56,4 +58,32 @@ func TestStarvedLeaderHandsOverToAnIdleVoter(t *testing.T) {
 		c.assertTrue(!isLeader(starved) && countElections() == initialCount+1, "the group had %d elections, expected 1", countElections()-initialCount)
 		c.checkConvergence()
 	})
+}
+
+// An ordinary read needs only a majority, but a decoding read needs the leader.
+func TestKnownIssueStarvedLeaderDelaysDecodingReads(t *testing.T) {
+	t.Parallel()
+	const maxSchedulingDelay, readTimeout, readCount = 4 * time.Second, 6 * time.Second, 20
+	var violation error
+	runOneSeed(t, classShape, func(c *cluster) {
+		c.setRotationPaused(true)
+		c.loadProtectedObjects(smallObjectSize)
+		c.RunFor(5 * time.Second)
+		c.getHolder(c.objects[0]).destroyHost()
+		measureSlowestRead := func() (slowest time.Duration) {
+			for range readCount {
+				startedAt := c.GetNow()
+				c.runOperations(1, func(cl *client, _ int, done func()) { cl.readObject(c.objects[0], done) })
+				slowest = max(slowest, c.GetNow()-startedAt)
+			}
+			return slowest
+		}
+		c.assertTrue(measureSlowestRead() < readTimeout, "a read beside an idle leader took over %s", readTimeout)
+		leader, _ := c.getRoles()
+		leader.starveHost(maxSchedulingDelay, c.GetNow()+readCount*operationTimeout)
+		if slowest := measureSlowestRead(); slowest > readTimeout {
+			violation = fmt.Errorf("a decoding read took %s beside idle followers, expected at most %s", slowest, readTimeout)
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
 }
