@@ -59,7 +59,7 @@ It listed 529 as stranded, and `status` later 293. The churn had begun while 286
 ## Run 2, at `ddcc9791`
 
 The same machines and load, after the changes to overload, batches, the census and listings. 190 machines had a load generator. The load lasted 910 s, with the alert at 88 s, the split from 177 to 250 s,
-and a power loss on the other 10 machines at its end. [performance.md](../docs/performance.md#full-scale) has the reads.
+and a power loss on the other 10 machines at its end.
 
 | Phase | Limit, s | Half, 90%, last, s | Peers | Load generator | Virtual network and kernel | Taken by the host | Idle | MB/s sent | Disk busy |
 |---|---|---|---|---|---|---|---|---|---|
@@ -133,7 +133,7 @@ and is every document of the departed peers read back? No run of that size has p
 
 Only 500 machines could be had, so each got 2 vCPUs and 24 peers. The run is at `6929fc18`, with [early stripes](early-stripes.md), and 475 machines had a load generator. The load lasted 930 s,
 with the alert at 90 s, the split from 175 to 245 s, and a power loss on the other 25 machines at its end. 64 peers were killed and returned, and 64 left for good.
-[performance.md](../docs/performance.md#full-scale) has the reads. The limits use the 42 MB/s of run 2. A bare TCP connect took 3.9 ms in the median and 53 ms at p99 in the storm; none of 7,809 outside the split failed.
+The limits use the 42 MB/s of run 2. A bare TCP connect took 3.9 ms in the median and 53 ms at p99 in the storm; none of 7,809 outside the split failed.
 
 | Phase | Limit, s | Half, 90%, last, s | Peers | Load generator | Taken by the host | Idle | MB/s sent | Disk busy |
 |---|---|---|---|---|---|---|---|---|
@@ -144,6 +144,15 @@ with the alert at 90 s, the split from 175 to 245 s, and a power loss on the oth
 | Storm: disk empty | 2.7 | 11.1, 14.6, 28.9 | 25% | 2% | 16% | 26% | 13 | 14% |
 | Audit | Not counted | 71, 75, 102 | 13% | 3% | 14% | 53% | 2 | 4% |
 | Read-back | Not counted | 68, 74, 109 | 16% | 8% | 16% | 38% | 2 | 2% |
+
+| | Steady | 40 s from the alert | Split | 10 to 40 s after the heal | From 2 minutes after it |
+|---|---|---|---|---|---|
+| Handoffs/s, of 66,667 that are due | All | 236,000 | 28,000 in the sampled groups | 95,000 | All |
+| Reads answered (target 99.5%) | 100% | 99.998% | 39% | 99.996% | 100% |
+| Read p50; p99 (target 1 s) | 28 ms; 0.19 s | 36 ms; 0.86 s | 2.4 s; 6.0 s | 36 ms; 0.82 s | 26 ms; 0.20 s |
+| Two-copy window p99 (target 2 s) | 0.24 s | 2.6 s | 0.43 s | 0.58 s | 0.28 s |
+| Until a write has parity, p50; p99 | 3.1 s; 4.1 s | 3.1 s; 7.1 s | 6.8 s; 19 s | 3.6 s; 100 s | 3.1 s; 4.2 s |
+| CPU per peer, share of a core | 0.56% | 1.5% | 1.1% | 1.5% | 0.81% |
 
 The storm's figures are of 1,999 peers; churn had removed the other one. None that reported an empty disk had a copy.
 The protection includes the minute for which a leader waits after an import. The storm is now 5 times its limit, with a fifth of the processors idle, and the virtual network takes about as much of them as the peers.

@@ -1,4 +1,4 @@
-# A new witness had its snapshot in memory up to seven times
+# A new witness had its snapshot in memory about seven times
 
 - **Found by:** Heap profiles of the largest peers in a run on 12 machines.
 - **Symptom:** Peers that had just got a replica had 102 to 166 MB resident, against at most 88 MB before the storm. In one profile 17 of 51 MB were clones of a snapshot of 8.7 MB.
