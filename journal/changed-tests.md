@@ -685,3 +685,11 @@ The last changes of the previous section had no second reader:
 | `TestReleasedParityBesideAnUnnoticedLossOfAHolderLosesNoDocument` | A harder case. Its mutation loses 100 documents. |
 | `TestParityOnWhichADocumentDependsIsNotReleased` | The same assertions, but see above. |
 | `TestSalvageRefusesAReceiverWithoutSpaceForParity` | As strict: only an unknown receiver is retried. |
+
+## Failures on a machine that lost half of its processor time
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestSmallStreamWithoutARateCountsNoBufferedBytesAsSent` | The kernel moved the receiver's full window in 5 of 7,200 probes, once by 100 KB, which exceeds the test's stream. | The receiver fixes its buffer size. The window then moved in none of 15,829 probes. |
+| `TestSmallArchiveKeepsItsPromises` | Its setup overwrites about 2,600 names singly. Staged, those made steady progress for 140 s, and used up the timer that detects a hang. | The timer starts again after them, as it does after the first stores. No check has changed. |
+| `TestBenchScenariosReportTheirFigures/lone-puts` | The scenario's target is 30 s, but the wait for parity had moved into a write of 6 s. | `bench` repeats a refused lone put for 30 s, and measures the whole time. |

@@ -55,16 +55,20 @@ func (s *scenario) runParityCost(ctx context.Context) error {
 }
 
 // runLonePuts overwrites one document at a time for Duration, and waits for its protection as 'custody put --wait-protected' does.
+// A refused write is repeated for the default timeout of that command, which exceeds operationTimeout.
 func (s *scenario) runLonePuts(ctx context.Context) error {
 	if err := s.waitUntilProtected(ctx); err != nil {
 		return err
 	}
 	return s.measureStage("lone_puts", func() (err error) {
 		for end := time.Now().Add(s.Duration); err == nil && time.Now().Before(end); {
-			index := s.drawUniformIndex()
-			s.measureOperation(time.Now(), func() (Verdict, error) {
+			index, start := s.drawUniformIndex(), time.Now()
+			s.measureOperation(start, func() (Verdict, error) {
 				var record client.Record
 				verdict, writeErr := s.writeObject(ctx, index, false)
+				for errors.Is(writeErr, client.ErrRefused) && ctx.Err() == nil && time.Since(start) < client.DefaultTimeout {
+					verdict, writeErr = s.writeObject(ctx, index, false)
+				}
 				if err = writeErr; err != nil {
 					return verdict, err
 				}

@@ -24,7 +24,7 @@ const (
 	peersPerGroup = 4
 	// rotationGracePeriod is the 60 s of P5. It also bounds each other wait for the archive after the faults.
 	rotationGracePeriod = time.Minute
-	// hangTimeout, added to the period with faults, ends a run that hangs. It starts again after the first stores, the recovery and the damage phase.
+	// hangTimeout, added to the period with faults, ends a run that hangs. It starts again after each list of stores, the recovery and the damage phase.
 	hangTimeout = 6 * time.Minute
 	// homeSweepAllowance extends hangTimeout on the home network, where reading every name once takes minutes.
 	homeSweepAllowance = 6 * time.Minute
@@ -162,7 +162,7 @@ func (e *experiment) runPhases(ctx context.Context, hangTimer *time.Timer) error
 	if err := e.runRandomFaults(ctx, workers); err != nil {
 		return err
 	}
-	if err := e.runRecovery(ctx, workers); err != nil {
+	if err := e.runRecovery(ctx, workers, hangTimer); err != nil {
 		return err
 	}
 	hangTimer.Reset(e.getHangTimeout())

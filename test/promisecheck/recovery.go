@@ -38,7 +38,7 @@ type recoveryPhase struct {
 }
 
 // runRecovery starts from a final state, in which rotation is paused and every obsolete copy is wiped.
-func (e *experiment) runRecovery(ctx context.Context, workers []*worker) error {
+func (e *experiment) runRecovery(ctx context.Context, workers []*worker, hangTimer *time.Timer) error {
 	phase := &recoveryPhase{experiment: e, random: e.newRandom(), loss: &e.history.Loss}
 	phase.loss.Group, phase.loss.HasSurvivor = workers[0].connection.GetGroup(e.names.bulk[0]), phase.random.IntN(3) > 0
 	start := e.history.getNow()
@@ -48,6 +48,7 @@ func (e *experiment) runRecovery(ctx context.Context, workers []*worker) error {
 	if err := phase.prepareSupersededCopies(ctx); err != nil {
 		return err
 	}
+	hangTimer.Reset(e.getHangTimeout())
 	if err := phase.destroyMajority(ctx, workers); err != nil {
 		return err
 	}

@@ -71,10 +71,22 @@ func TestSmallStreamWithoutARateCountsNoBufferedBytesAsSent(t *testing.T) {
 	t.Parallel()
 	const size = 60_000
 	archive := newTestArchive(t)
-	archive.createEndpoint(1, protocol.RolePeer, Options{}).startServing(func(*Stream, protocol.Message) { <-t.Context().Done() })
+	clamped := make(chan struct{})
+	archive.createEndpoint(1, protocol.RolePeer, Options{}).startServing(func(served *Stream, _ protocol.Message) {
+		// With its default limits, the kernel can reopen a full window by more than size.
+		_ = served.connection.socket.options.Control(func(descriptor uintptr) {
+			if err := unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, 64<<10); err != nil {
+				t.Error(err)
+			}
+		})
+		close(clamped)
+		<-t.Context().Done()
+	})
 	stream := testassert.RequireValue(archive.createClient(Options{}).OpenStream(t.Context(), 1))
 	defer stream.Close()
 	testassert.RequireNoError(t, stream.WriteMessage(&protocol.ReadRequest{}))
+	testassert.RequireNoError(t, stream.Flush())
+	<-clamped
 	// Unpaced writes fill the window, until the kernel keeps bytes back.
 	for info := (unix.TCPInfo{}); info.Notsent_bytes == 0 || info.Unacked > 0; info, _ = stream.connection.socket.getTCPInfo() {
 		if info.Notsent_bytes == 0 {
