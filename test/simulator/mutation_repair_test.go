@@ -34,7 +34,7 @@ var repairMutations = []mutation{
 		original: "!stripe.IsCompacted &&", replacement: "",
 	},
 	{
-		name: "stripe with a deleted member stays", file: "core/repairplan/packing.go", tests: "DeletedMemberIsReplaced",
+		name: "stripe with a deleted member stays", file: "core/repairplan/packing.go", unitPackage: "core/repairplan", tests: "RestripingMustSaveATenth",
 		original: "compacts && stripe.HasDeletedMember", replacement: "false",
 	},
 	{

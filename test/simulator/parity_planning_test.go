@@ -245,7 +245,6 @@ func TestFinalizedUpgradeProtectsAnArchiveWithinTheBudget(t *testing.T) {
 	})
 }
 
-// With three documents the new stripe saves no space, so only the delete can be the reason for it.
 func TestStripeWithADeletedMemberIsReplaced(t *testing.T) {
 	t.Parallel()
 	for _, objectCount := range []int{3, 32} {

@@ -197,6 +197,7 @@ func TestRestripingMustSaveATenth(t *testing.T) {
 		{"9% less", newPair(820), ""},
 		{"a large document hides no saving", append(newPair(100), large), "restripe 8 members; restripe 8 members"},
 		{"no stripe is replaced twice in one compaction", []Stripe{parseStripe(1, "DPPPPPPPPPPP"), parseStripe(2, "PDPPPPPPPPPP", func(s *Stripe) { s.IsCompacted = true })}, ""},
+		{"a delete replaces even a compacted stripe", []Stripe{parseStripe(1, "-DDDDDDDPPPPPPPP", func(s *Stripe) { s.IsCompacted = true })}, "restripe 7 members"},
 		{"partial stripes merge", []Stripe{parseStripe(1, "DPPPPPPPPPPP"), parseStripe(2, "PDPPPPPPPPPP")}, "restripe 2 members"},
 		{"a required stripe takes no other along for nothing", []Stripe{parseStripe(1, "-DDDDDDDPPPPPPPP"), parseStripe(2, "DDDDDDDPPPPPPPP")}, "restripe 7 members"},
 	} {
