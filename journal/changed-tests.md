@@ -694,3 +694,4 @@ The last changes of the previous section had no second reader:
 | `TestSmallArchiveKeepsItsPromises` | Its setup overwrites about 2,600 names singly. Staged, those made steady progress for 140 s, and used up the timer that detects a hang. | The timer starts again after them, as it does after the first stores. No check has changed. |
 | `TestBenchScenariosReportTheirFigures/lone-puts` | The scenario's target is 30 s, but the wait for parity had moved into a write of 6 s. | `bench` repeats a refused lone put for 30 s, and measures the whole time. |
 | Mutation "stripe with a deleted member stays" | With cut stripes, replacing any stripe after a delete also saves space, so the simulator test passed without the rule. | A new unit case, with a stripe that the running compaction has made, catches it. |
+| `TestSmallDocumentsDoNotWaitForALargeOneWhoseParityFitsNowhere` | With cut stripes, the parity of its large document fitted, which the test reported. | That document has three times the size. |

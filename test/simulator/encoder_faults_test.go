@@ -212,7 +212,7 @@ func TestSmallDocumentsDoNotWaitForALargeOneWhoseParityFitsNowhere(t *testing.T)
 		c.runOperations(len(c.objects), func(cl *client, index int, done func()) {
 			size := int64(smallObjectSize)
 			if index == 0 {
-				size = 4 << 20
+				size = 12 << 20 // Its parity, of 2.75 times that, exceeds every quota.
 			}
 			cl.importObjects(c.objects[index:index+1], size, done)
 		})
