@@ -686,7 +686,7 @@ The last changes of the previous section had no second reader:
 | `TestParityOnWhichADocumentDependsIsNotReleased` | The same assertions, but see above. |
 | `TestSalvageRefusesAReceiverWithoutSpaceForParity` | As strict: only an unknown receiver is retried. |
 
-## Failures on a machine that lost half of its processor time
+## Failures in the full runs after the staged commit
 
 | Test | Cause | Change |
 |---|---|---|
@@ -695,3 +695,6 @@ The last changes of the previous section had no second reader:
 | `TestBenchScenariosReportTheirFigures/lone-puts` | The scenario's target is 30 s, but the wait for parity had moved into a write of 6 s. | `bench` repeats a refused lone put for 30 s, and measures the whole time. |
 | Mutation "stripe with a deleted member stays" | With cut stripes, replacing any stripe after a delete also saves space, so the simulator test passed without the rule. | A new unit case, with a stripe that the running compaction has made, catches it. |
 | `TestSmallDocumentsDoNotWaitForALargeOneWhoseParityFitsNowhere` | With cut stripes, the parity of its large document fitted, which the test reported. | That document has three times the size. |
+| `TestRebuildFindsAndAvoidsAWrongRow` | It counted the derivations at its next poll, when the report had already started the replacement. | It counts them at the report. |
+| `TestHolderIsMarkedSoonIfTheDirectoryOrAReaderTells` | The document had moved after the first pause, so the read did not reach the paused peer. | The second pause takes the current holder. |
+| `TestFailedEncoderIsReplacedWithinSeconds` | A simulated disk did not report the delay of a hung derivation, as a real store does, so its peer accepted a row. | The simulated disk reports it. The test is unchanged. |

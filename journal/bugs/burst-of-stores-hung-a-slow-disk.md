@@ -6,3 +6,4 @@
 - **Fix:** Within 2 s, a receiver accepts one store of 2 MiB or more beyond twice what its disk has recently written. The limit therefore grows with each completed sync.
 - **Cost:** At the start of a load, a second large store to the same receiver is refused as busy, and repeated. That was not timed on real disks.
 - **Test:** `TestImportToSlowDisksSucceedsAndYieldsToAnEvacuation`, also in those six schedules.
+- **Cost:** The first version refused even a second store of 2 MiB, so the fullest of 8 slow peers got up to 10 of 40 documents instead of 5. `TestConcurrentStoresDoNotOverloadOneSlowPeer` caught that. A burst of 4 MiB is now always admitted, and all of 60 seeds have 5 again.

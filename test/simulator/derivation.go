@@ -161,7 +161,20 @@ func (w *derivationWriter) finishStripe(job *protocol.DerivationJob, sources []h
 // SyncBytes implements holder.DerivationWriter.
 func (w *derivationWriter) SyncBytes(done func([]protocol.Label, error)) {
 	w.reportBytes = done
-	w.receiver.disk.awaitDevice(func() { w.storeBytes(nil) })
+	endSync := w.receiver.disk.beginDerivationSync()
+	w.receiver.disk.awaitDevice(func() {
+		endSync()
+		w.storeBytes(nil)
+	})
+}
+
+// WriteKeys implements holder.DerivationWriter.
+func (w *derivationWriter) WriteKeys(history protocol.TimelineID, done func(error)) {
+	endSync := w.receiver.disk.beginDerivationSync()
+	w.stream.WriteKeys(history, func(err error) {
+		endSync()
+		done(err)
+	})
 }
 
 // Close implements holder.DerivationWriter.

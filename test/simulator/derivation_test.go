@@ -205,7 +205,8 @@ func TestRebuildFindsAndAvoidsAWrongRow(t *testing.T) {
 	runScript(t, encodingShape, func(c *cluster) {
 		wrong := c.injectWrongRow()
 		reports, derivationCount, damaged := c.collectReports(), c.countDerivations(), c.startRebuild()
-		c.waitForCondition(time.Minute, "the stripe is reported", func() bool { return slices.Contains(reports.WrongStripes, wrong) })
+		// The report starts a replacement within milliseconds, so the count is read at the same event.
+		c.assertTrue(c.RunUntil(time.Minute, func() bool { return slices.Contains(reports.WrongStripes, wrong) }), "stripe %s is not reported", wrong)
 		c.assertTrue(*derivationCount == 1, "the report came from derivation %d, expected the first", *derivationCount)
 		c.waitForRebuiltCopy(time.Second, damaged)
 		c.waitForCorrectParity(10 * time.Minute)

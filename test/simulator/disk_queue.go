@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
 	"custody/internal/core/writemeter"
@@ -13,6 +14,8 @@ type diskQueue struct {
 	meter     writemeter.Meter
 	// deviceOwner, unless nil, is another disk whose device serves this one too.
 	deviceOwner *disk
+
+	derivationSyncStarts []*time.Duration // Oldest first.
 }
 
 // enqueueBytes returns the time until the device has written byteCount further bytes. Nothing cancels them.
@@ -44,5 +47,21 @@ func (d *disk) syncBytes(byteCount int64, done func()) {
 	d.awaitDevice(finishSync)
 }
 
+// beginDerivationSync makes the age of a sync of a derivation's bytes or keys count as the disk's delay, as the meter of a real store does.
+func (d *disk) beginDerivationSync() (endSync func()) {
+	startedAt := new(d.host.cluster.GetNow())
+	d.derivationSyncStarts = append(d.derivationSyncStarts, startedAt)
+	return func() {
+		d.derivationSyncStarts = slices.DeleteFunc(d.derivationSyncStarts, func(other *time.Duration) bool { return other == startedAt })
+	}
+}
+
 // GetWriteLoad implements holder.Store.
-func (d *disk) GetWriteLoad() writemeter.Load { return d.meter.GetLoad(d.host.cluster.GetNow()) }
+func (d *disk) GetWriteLoad() writemeter.Load {
+	now := d.host.cluster.GetNow()
+	load := d.meter.GetLoad(now)
+	if len(d.derivationSyncStarts) > 0 {
+		load.Delay = max(load.Delay, now-*d.derivationSyncStarts[0])
+	}
+	return load
+}

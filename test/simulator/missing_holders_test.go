@@ -82,9 +82,10 @@ func TestHolderIsMarkedSoonIfTheDirectoryOrAReaderTells(t *testing.T) {
 		c.RunFor(3 * time.Minute) // Its late replies lengthen the timeouts of calls to it for 2 minutes.
 		c.passMessages()
 		c.suppressAbsenceReports()
-		listed.process.Pause()
+		reported := c.getHolder(c.objects[0]) // The repair of the stripe may have moved the document.
+		reported.process.Pause()
 		c.assertResult(c.readFirstObject(), resultOK)
-		c.waitForCondition(45*time.Second, "the reported holder is marked", func() bool { return c.isMarked(listed) })
+		c.waitForCondition(45*time.Second, "the reported holder is marked", func() bool { return c.isMarked(reported) })
 	})
 }
 

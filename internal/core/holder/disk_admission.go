@@ -30,9 +30,11 @@ const (
 	storeYieldDuration     = 5 * time.Second
 	rotationTurnDuration   = time.Second
 	// A rate from a few small syncs may be that of a cache. The stores of at least minBurstStoreSize that have begun within storeBurstPeriod
-	// therefore have at most twice what the disk has recently written, and one store more. After that period their own delay shows.
+	// therefore have at most twice what the disk has recently written, or admittedBurstSize, and one store more. After that period their own delay shows.
 	storeBurstPeriod  = 2 * maxStoreDiskDelay
 	minBurstStoreSize = 2 << 20
+	// Up to admittedBurstSize is always admitted, because a refusal sends the store to a fuller peer.
+	admittedBurstSize = 4 << 20
 	// maxDiskBacklog bounds the effect of a rate that was measured during one stall.
 	maxDiskBacklog = 10 * time.Second
 )
@@ -112,7 +114,7 @@ func exceedsStoreBurst(now reactor.Instant, disk writemeter.Load, transfers []*i
 			byteCount += incoming.byteCount
 		}
 	}
-	return float64(byteCount) > 2*disk.RecentCost
+	return float64(byteCount) > max(2*disk.RecentCost, admittedBurstSize)
 }
 
 // recordAwaitedSync takes the duration of a sync for which a client waits. Even one transfer of rotation at a time can make that too slow.
