@@ -46,3 +46,11 @@ CPU seconds for 60 seeds, on a loaded machine, one run each:
 That is 1.7 to 3 times as much, and most of these shapes have too few holders for staging. Campaigns therefore run a share of their seeds with parity and more peers.
 Connections, power failures, upgrades, switches of the setting, and combined and interrupted recoveries now do too, for about 130 s of CPU.
 The campaigns of forks take every copy for a document, so they need parity off. The trial found a deadline that each attempt of a staged store extended again.
+
+## Not analysed
+
+None of these has an expected-to-fail test.
+
+- `IsRemovable` compares stripes one by one, so two weak stripes that together tolerate one holder lose that when the older is removed. It was seen once, at `497481b3`, in seed 53 of `TestRevocationBesideUnfinishedRecoverySeeds` with parity and four more peers.
+- With parity, seed 3 of `TestSleepingWitnessSeeds` ended at that commit with "expected that an adopted copy rotates".
+- `TestParityLastingFaultSeeds -first-seed 1801` breaks T2, apparently because `IsFull` outlasts the quota.
