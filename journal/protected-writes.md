@@ -84,3 +84,27 @@ A profile of 40 peers, before the pairs of entries, was flat: half was in the ke
 - **Ranking the member's holder last** as its encoder was not enough, because a search for a fast uplink asks last resorts too. The first search now omits it.
 - S3 and `put` look the name up to keep its evidence, which costs a further ReadIndex round. A bulk load still polls `AwaitProtection`.
 - The undispersed rows have no hard bound. An encoder with over 16 MiB of them declines, but does not refuse.
+
+## Availability on a quiet machine
+
+Both targets are missed. These runs had 32 cores, and `bench` was built with the default timeout of 30 s for each operation.
+
+`custody bench --peers 100 --witnesses 7 --objects 5000 --groups 16 --reads 300 --writes 10 --scenario night --duration 30s`, three alternating runs with random seeds:
+
+| Build | Writes answered, % (target 98) | Reads answered, % | Failed writes: no majority; awaiting a repair; unprotected |
+|---|---|---|---|
+| `b7a371d7`, before the staged commit | 92.9, 98.1, 88.9 | 88.9, 99.3, 87.6 | 168; 22; 19 |
+| `65e0be7f` | 94.5, 98.2, 94.8 | 88.9, 96.4, 90.7 | 118; 11; 0 |
+
+Most failures came from the two to four groups that had lost their majority. No run had a violation.
+
+`custody bench --links home --epoch 60s --seed 1 --warmup 15s --duration 75s`, one run each, side by side, with under 0.6% of the emulator's packets late:
+
+| Build | Writes answered (target 99.9%) | Sampled error |
+|---|---|---|
+| `b7a371d7` | 1 of 22 | Stored, but unprotected |
+| `65e0be7f` | 0 of 22 | Parity has not protected the new version in time |
+| `65e0be7f` with `--writes 2` | 4 of 180 | The same |
+
+Every load finished without a repetition, and every read of the run phase was answered. A time limit interrupted the read-back of the first and third run.
+The import's own parity was still being computed, so the writes may have waited behind it. That is not confirmed: a run with the `protect` phase remains to be made. No expected-to-fail test covers this case.
