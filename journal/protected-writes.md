@@ -107,4 +107,4 @@ Most failures came from the two to four groups that had lost their majority. No 
 | `65e0be7f` with `--writes 2` | 4 of 180 | The same |
 
 Every load finished without a repetition, and every read of the run phase was answered. A time limit interrupted the read-back of the first and third run.
-The import's own parity was still being computed, so the writes may have waited behind it. That is not confirmed: a run with the `protect` phase remains to be made. No expected-to-fail test covers this case.
+The import's own parity was still being computed, so the writes may have waited behind it. That is not confirmed: a run with the `protect` phase remains to be made. In `TestKnownIssueImportOnHomeLinksStarvesWrites`, 9 of 10 simulated overwrites fail likewise.

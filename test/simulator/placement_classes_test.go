@@ -400,3 +400,23 @@ func TestEachClassHasItsOwnCollector(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownIssueImportOnHomeLinksStarvesWrites(t *testing.T) {
+	t.Parallel()
+	testassert.SkipIfShort(t)
+	const writeCount = 10
+	size := createHomeShape(0.6)
+	size.Parity, size.groupCount = true, 9
+	var violation error
+	runOneSeed(t, size, func(c *cluster) {
+		c.importDocuments()
+		var operations []*operation
+		c.runOperations(writeCount, func(cl *client, index int, done func()) {
+			operations = append(operations, cl.storeObjects(c.objects[index:index+1], homeDocumentSize, false, done)...)
+		})
+		if failed := slices.DeleteFunc(operations, func(op *operation) bool { return op.result == resultOK }); len(failed) > 0 {
+			violation = fmt.Errorf("%d of %d overwrites have failed, expected none", len(failed), writeCount)
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
+}
