@@ -698,3 +698,4 @@ The last changes of the previous section had no second reader:
 | `TestRebuildFindsAndAvoidsAWrongRow` | It counted the derivations at its next poll, when the report had already started the replacement. | It counts them at the report. |
 | `TestHolderIsMarkedSoonIfTheDirectoryOrAReaderTells` | The document had moved after the first pause, so the read did not reach the paused peer. | The second pause takes the current holder. |
 | `TestFailedEncoderIsReplacedWithinSeconds` | A simulated disk did not report the delay of a hung derivation, as a real store does, so its peer accepted a row. | The simulated disk reports it. The test is unchanged. |
+| `TestStalledSpliceClosesTheIdleSplicesOfItsPeer` | Under the race detector its other exchanges took 11 s, and the peer closed the stream that had sent no request. | That stream opens last. Without its stall, the test still fails. |

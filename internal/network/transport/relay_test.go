@@ -231,15 +231,17 @@ func TestStalledSpliceClosesTheIdleSplicesOfItsPeer(t *testing.T) {
 	for range 4 {
 		streams = append(streams, testassert.RequireValue(client.OpenStream(t.Context(), peer.id)))
 	}
-	for _, stream := range streams[1:] {
+	for _, stream := range streams {
 		testassert.RequireNoError(t, exchangeRandomBody(stream))
 	}
+	// It opens last, because the peer closes a connection whose request is late. Three idle splices remain.
+	stalled := testassert.RequireValue(client.OpenStream(t.Context(), peer.id))
 	// No request was sent, so no byte arrives, as behind a relay that has stopped.
-	streams[0].LimitRelayedStall(time.Millisecond)
-	if _, err := streams[0].ReadMessage(); !errors.Is(err, os.ErrDeadlineExceeded) {
+	stalled.LimitRelayedStall(time.Millisecond)
+	if _, err := stalled.ReadMessage(); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("the error is %v, expected a timeout", err)
 	}
-	streams[0].Close()
+	stalled.Close()
 	if client.takeIdleConnection(peer.id, indirectRoute) != nil {
 		t.Error("an idle splice remains, expected none")
 	}
