@@ -34,7 +34,7 @@ const (
 	storeBurstPeriod  = 2 * maxStoreDiskDelay
 	minBurstStoreSize = 2 << 20
 	// Up to admittedBurstSize is always admitted, because a refusal sends the store to a fuller peer.
-	admittedBurstSize = 4 << 20
+	admittedBurstSize = 3 << 20
 	// maxDiskBacklog bounds the effect of a rate that was measured during one stall.
 	maxDiskBacklog = 10 * time.Second
 )
