@@ -19,6 +19,7 @@ type holderLoad struct {
 	unlistedChunkCount int64
 	// objectCount and byteCount exclude parity.
 	parityCount, parityByteCount int64
+	recoveringParityCount        int64 // The part of parityCount in the recovering groups.
 	restingByteCount             int64 // As in protocol.HolderLoad.
 	// unchangedOverdueCount is the part of overdueCount that the holder's clock can refute. An overwrite restarts its measurement.
 	unchangedOverdueCount int64
@@ -51,7 +52,9 @@ func (h holderLoad) addGroupLoad(load protocol.HolderLoad, isRecovering bool) ho
 	h.parityCount += load.ParityCount
 	h.parityByteCount += load.ParityByteCount
 	h.rebuiltCount += load.RebuiltCount
-	if !isRecovering {
+	if isRecovering {
+		h.recoveringParityCount += load.ParityCount
+	} else {
 		h.lostCount += load.DamagedCount - load.DecodableDamagedCount
 	}
 	return h

@@ -82,13 +82,15 @@ func (a *Admin) endSalvages(ctx context.Context, sources []protocol.PeerID) erro
 }
 
 // countRemainingRecords asks every group, because the peer's own report omits each copy whose label it cannot read.
+// A recovering group has its records of parity from a survivor, which may have missed their handoffs and removals, so those are no evidence.
 func (a *Admin) countRemainingRecords(ctx context.Context, result *SalvageResult) error {
 	a.repairBucketMarkers(ctx)
 	sweep, err := a.sweepPeerUse(ctx)
 	if err != nil {
 		return err
 	}
-	result.RecordedCount = sweep.loads[result.ID].getCopyCount()
+	load := sweep.loads[result.ID]
+	result.RecordedCount = load.getCopyCount() - load.recoveringParityCount
 	if count := sweep.totals.GroupsWithoutMajority; count > 0 && result.KeptCount == 0 && result.RecordedCount == 0 {
 		return protocol.NewError(protocol.CodeNoMajority,
 			"peer %s has handed off %d copies, but %d groups have no majority and may record others on it: keep its disk, and repeat the command", result.ID, result.SalvagedCount, count)
