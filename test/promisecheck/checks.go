@@ -24,6 +24,7 @@ var checks = []check{
 	{"P3 exactly one copy at the end", applyToFinalStates(checkSingleCopies)},
 	{"P3 exactly one copy of each parity object", applyToFinalStates(checkSingleParityCopies)},
 	{"P3 every object is readable at the end", applyToFinalStates(checkFinalReads)},
+	{"a confirmed write survives one peer", checkReadsAfterHolderLoss},
 	{"P5 rotation", checkRotation},
 	{"lost copies are listed", applyToFinalStates(checkStrandedList)},
 	{"failures have a documented class", checkOutcomeClasses},
@@ -387,7 +388,7 @@ func checkCoverage(history *record) []string {
 	counts := map[string]int{
 		"probe": len(history.Probes), "event": len(history.Events), "order": len(history.Orders), "evacuation": len(history.Evacuations),
 		"superseded copy at the loss of a group": history.Loss.SupersededCount, "final state after the recovery": len(history.FinalStates) - 1,
-		"rescue": len(history.Rescues), "revoked peer": len(history.MassLoss.RevokedPeers),
+		"rescue": len(history.Rescues), "revoked peer": len(history.MassLoss.RevokedPeers), "read after the loss of a holder": len(history.ReadsAfterHolderLoss),
 	}
 	violations.addIf(!slices.ContainsFunc(history.Damages, func(entry diskDamage) bool { return entry.IsolatedCopyCount > 0 }), "no isolated peer had a copy")
 	violations.addIf(!slices.Contains(history.MassLoss.StaleClientOutcomes, outcomeOK), "no operation of a client with an old cache succeeded")

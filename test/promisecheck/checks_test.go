@@ -96,7 +96,8 @@ func newValidRecord() *record {
 			{damageSpec: damageSpec{damageTornSector, labelsFile}, UnreadableCopies: slices.Repeat([]diskCopy{lost.getCopy()}, labelsPerSector)},
 			{interval: interval{10, 20}, damageSpec: damageSpec{damageReadError, labelsFile}},
 		},
-		Rescues: []rescue{{IsDamageRecorded: true, LastRead: operation{Outcome: outcomeOK}}},
+		Rescues:              []rescue{{IsDamageRecorded: true, LastRead: operation{Outcome: outcomeOK}}},
+		ReadsAfterHolderLoss: []operation{{Outcome: outcomeOK}},
 		MassLoss: massLoss{
 			Start: 300, Group: 1, RevokedPeers: []client.PeerID{6}, Closed: interval{310, 400},
 			IsRebuiltDuringAbsence: true, StaleClientOutcomes: []outcome{outcomeOK},
@@ -247,7 +248,8 @@ func TestEachCheckFailsOnAnAlteredRecord(t *testing.T) {
 				r.Operations, r.Discards = arrangeCalls(newCall(kindGet, outcomeOK, "a", 2), overwrite), []discard{newDiscard(1)}
 			},
 		},
-		"only the group's answer wipes": {func(r *record) { r.Damages[0].WipedCopies = make([]diskCopy, 1) }},
+		"only the group's answer wipes":       {func(r *record) { r.Damages[0].WipedCopies = make([]diskCopy, 1) }},
+		"a confirmed write survives one peer": {func(r *record) { r.ReadsAfterHolderLoss[0].Outcome = outcomeRefused }},
 		"the last intact copy is rescued": {
 			func(r *record) { r.Rescues[0].IsDamageRecorded = false },
 			func(r *record) { r.Rescues[0].LastRead.Outcome = outcomeRefused },
@@ -282,6 +284,7 @@ func TestEachCheckFailsOnAnAlteredRecord(t *testing.T) {
 			func(r *record) { r.FinalStates[0].Parity.RecordCount = 0 },
 			func(r *record) { r.Orders = nil },
 			func(r *record) { r.Rescues = nil },
+			func(r *record) { r.ReadsAfterHolderLoss = nil },
 			func(r *record) { r.Damages[0].IsolatedCopyCount = 0 },
 			func(r *record) { r.MassLoss.StaleClientOutcomes[0] = outcomeRefused },
 			func(r *record) { r.Loss.SupersededCount = 0 },

@@ -156,9 +156,7 @@ func (e *experiment) rescueCorruptCopies(ctx context.Context) error {
 	names, deadline := slices.Sorted(maps.Keys(rescues)), time.Now().Add(rotationGracePeriod)
 	return visitNames(e.sweepWorkers, names, func(w *worker, name string) error {
 		entry := rescues[name]
-		for ; entry.LastRead.Outcome != outcomeOK && time.Now().Before(deadline) && ctx.Err() == nil; sleepFor(ctx, probePause) {
-			entry.LastRead = w.performOperation(ctx, operation{Kind: kindGet, Name: name})
-		}
+		entry.LastRead = w.repeatRead(ctx, name, deadline)
 		appendTo(e.history, &e.history.Rescues, *entry)
 		return nil
 	})

@@ -162,6 +162,9 @@ func (e *experiment) runPhases(ctx context.Context, hangTimer *time.Timer) error
 	if err := e.runRandomFaults(ctx, workers); err != nil {
 		return err
 	}
+	if err := e.runHolderLosses(ctx); err != nil {
+		return err
+	}
 	if err := e.runRecovery(ctx, workers, hangTimer); err != nil {
 		return err
 	}

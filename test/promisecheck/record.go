@@ -290,6 +290,8 @@ type record struct {
 	Rescues         []rescue
 	MassLoss        massLoss
 	FinalStates     []*finalState // One after each phase.
+
+	ReadsAfterHolderLoss []operation // The last one of each name.
 }
 
 func (r *record) getNow() time.Duration { return time.Since(r.Origin) }
