@@ -7,7 +7,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is down, so its objects cannot be read. 'custody ls --stranded' lists them."
+          summary: "{{ $labels.instance }} is down, so reads decode its documents from parity. 'custody ls --stranded' lists those that cannot be read."
 
       - alert: CustodyDamagedCopies
         expr: custody_damaged_copies > 0
