@@ -27,7 +27,7 @@ func (e *Endpoint) registerConnection(c *connection) error {
 	if e.lifetime.Err() != nil {
 		return errClosed
 	}
-	if err := e.checkRestrictedLimitLocked(c); err != nil {
+	if err := e.checkCallerLimitLocked(c); err != nil {
 		return err
 	}
 	c.lastUsed = time.Now()

@@ -107,7 +107,8 @@ type Endpoint struct {
 	listener              net.Listener
 	handler               StreamHandler // Nil before Serve.
 	announcementObserver  func(protocol.ReadAnnouncement)
-	pending               pendingSockets
+	pending               pendingSockets // They have not yet sent a valid ClientHello.
+	handshakes            pendingSockets // They have, and are not yet authenticated.
 	lastCaller            netip.AddrPort // The source of the last handshake on the listener's port.
 	lastCallerAt          time.Time
 	connections           map[*connection]struct{}
@@ -121,9 +122,8 @@ type Endpoint struct {
 	sweepTimer            *time.Timer // Nil while there is nothing to expire.
 	connectionLimit       int         // Zero for none.
 	limitTimer            *time.Timer // Not nil while connections in use exceed connectionLimit.
-	handshakeCount        int
-	retiringCount         int // Control connections that are closing gracefully.
-	retiringOutboundCount int // Those of them that are outbound.
+	retiringCount         int         // Control connections that are closing gracefully.
+	retiringOutboundCount int         // Those of them that are outbound.
 	statistics            Statistics
 }
 
@@ -140,7 +140,8 @@ func New(config Config) *Endpoint {
 		inboundSlots:    newSlotSemaphore(),
 		outboundSlots:   newSlotSemaphore(),
 		versionWarnings: rate.Sometimes{Interval: time.Minute},
-		pending:         pendingSockets{sources: map[netip.Prefix]*pendingSource{}},
+		pending:         newPendingSockets(),
+		handshakes:      newPendingSockets(),
 		connections:     map[*connection]struct{}{},
 		links:           map[protocol.PeerID]*link{},
 		attachments:     map[protocol.PeerID]*attachedPeer{},

@@ -63,7 +63,11 @@ func (e *Endpoint) ServeConnection(conn net.Conn) {
 		s.Close()
 		return
 	}
-	e.pending.addSocket(s, e.config.MaxPendingCount)
+	// A caller sends its ClientHello with its first packet, so the oldest socket is less likely to be one than the newest.
+	if len(e.pending.entries) >= e.config.MaxPendingCount {
+		e.pending.evictSocket(1)
+	}
+	e.pending.addSocket(s)
 	e.startLocked(func() {
 		startedAt := time.Now()
 		if err := e.serveSocket(s); err != nil {
@@ -95,7 +99,7 @@ func (e *Endpoint) serveSocket(s *socket) error {
 	c, err := e.acceptHandshake(ctx, s, hello)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.handshakeCount--; err != nil {
+	if e.handshakes.removeSocket(s); err != nil {
 		return err
 	}
 	if s.raw != nil && s.LocalAddr().(*net.TCPAddr).Port == e.listener.Addr().(*net.TCPAddr).Port {
@@ -134,14 +138,17 @@ func (e *Endpoint) readHello(ctx context.Context, s *socket) (identity.Hello, er
 	return hello, err
 }
 
-// admitHandshake counts s in handshakeCount, or refuses it before the key exchange if a limit is reached.
+// admitHandshake moves s to handshakes, or refuses it before the key exchange. At a limit it displaces a handshake only of
+// a source that then still has as many as that of s. Sources of equal load so displace none, and an overload still finishes handshakes.
 func (e *Endpoint) admitHandshake(s *socket) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.pending.removeSocket(s)
-	if e.handshakeCount >= e.config.MaxHandshakeCount || e.handshakeCount+e.statistics.InboundCount >= e.config.MaxInboundCount {
-		return protocol.NewError(protocol.CodeOverloaded, "%d handshakes and %d inbound connections reach a limit", e.handshakeCount, e.statistics.InboundCount)
+	handshakeCount := len(e.handshakes.entries)
+	isFull := handshakeCount >= e.config.MaxHandshakeCount || handshakeCount+e.statistics.InboundCount >= e.config.MaxInboundCount
+	if isFull && !e.handshakes.evictSocket(e.handshakes.countSourceSockets(s)+2) {
+		return protocol.NewError(protocol.CodeOverloaded, "%d handshakes and %d inbound connections reach a limit", handshakeCount, e.statistics.InboundCount)
 	}
-	e.handshakeCount++
+	e.handshakes.addSocket(s)
 	return nil
 }

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// pendingSockets holds the accepted sockets that have not yet sent a valid ClientHello. A caller sends that with its first
-// packet, so a full set closes its oldest member instead of refusing the newest: silent connections cannot keep a caller out.
+// pendingSockets holds the accepted sockets that are in one phase of their handshake, and counts them by source.
+// A full set takes a slot from its busiest source, so that unfinished handshakes cannot keep another source out.
 type pendingSockets struct {
 	entries []pendingSocket // Oldest first.
 	sources map[netip.Prefix]*pendingSource
@@ -17,21 +17,46 @@ type pendingSocket struct {
 	source *pendingSource
 }
 
-// pendingSource is one IPv4 address, or one IPv6 network of 64 bits.
+// pendingSource is one IPv4 address, or one IPv6 site of 48 bits.
 type pendingSource struct {
 	prefix      netip.Prefix
 	socketCount int
 }
 
-// addSocket first frees a slot by closing the oldest socket of the source that has the most.
-func (p *pendingSockets) addSocket(s *socket, limit int) {
-	if len(p.entries) >= limit {
-		evicted := slices.MaxFunc(p.entries, func(left, right pendingSocket) int { return left.source.socketCount - right.source.socketCount })
-		evicted.socket.Close()
-		p.removeSocket(evicted.socket)
-	}
+func newPendingSockets() pendingSockets {
+	return pendingSockets{sources: map[netip.Prefix]*pendingSource{}}
+}
+
+func getSourcePrefix(s *socket) netip.Prefix {
 	address := getRemoteAddress(s).Addr()
-	prefix, _ := address.Prefix(min(address.BitLen(), 64)) // The length is within the address.
+	prefix, _ := address.Prefix(min(address.BitLen(), 48)) // The length is within the address.
+	return prefix
+}
+
+// countSourceSockets returns the number of sockets in the set that have the source of s.
+func (p *pendingSockets) countSourceSockets(s *socket) int {
+	if source := p.sources[getSourcePrefix(s)]; source != nil {
+		return source.socketCount
+	}
+	return 0
+}
+
+// evictSocket closes the oldest socket of the source that has the most, if that has at least minSocketCount, and reports whether it did.
+func (p *pendingSockets) evictSocket(minSocketCount int) bool {
+	if len(p.entries) == 0 {
+		return false
+	}
+	evicted := slices.MaxFunc(p.entries, func(left, right pendingSocket) int { return left.source.socketCount - right.source.socketCount })
+	if evicted.source.socketCount < minSocketCount {
+		return false
+	}
+	evicted.socket.Close()
+	p.removeSocket(evicted.socket)
+	return true
+}
+
+func (p *pendingSockets) addSocket(s *socket) {
+	prefix := getSourcePrefix(s)
 	if p.sources[prefix] == nil {
 		p.sources[prefix] = &pendingSource{prefix: prefix}
 	}

@@ -52,8 +52,10 @@ func (c *connection) callOnce(ctx context.Context, request protocol.Message) (pr
 	return reply.Body.Message, nil
 }
 
-func (e *Endpoint) checkRestrictedLimitLocked(c *connection) error {
-	if !c.remote.IsRestricted() || c.isOutbound() {
+// checkCallerLimitLocked applies maxRestrictedCount to a new inbound connection. That of a valid ID is limited only once
+// three quarters of MaxInboundCount are in use, so that a seized key cannot take the rest from the other callers.
+func (e *Endpoint) checkCallerLimitLocked(c *connection) error {
+	if c.isOutbound() || !c.remote.IsRestricted() && 4*e.statistics.InboundCount < 3*e.config.MaxInboundCount {
 		return nil
 	}
 	connectionCount := 0

@@ -97,6 +97,10 @@ func (e *Endpoint) reverseConnection(ctx context.Context, caller protocol.PeerID
 		c.dialledAddress = ""
 		e.statistics.OutboundCount--
 		e.statistics.InboundCount++
+		if err := e.checkCallerLimitLocked(c); err != nil {
+			c.closeLocked(err)
+			return err
+		}
 		e.serveChannelLocked(c, identity.Channel(channel[0]))
 	}
 	return nil
