@@ -67,6 +67,31 @@ func TestEachRuleOfACollectionAlsoRefusesAPendingStore(t *testing.T) {
 	}
 }
 
+func TestRecoveryOnlyKeepsAPendingStoreThatARuleOfACollectionRefuses(t *testing.T) {
+	for rule, change := range map[string]func(*protocol.Collection){
+		"none":           func(*protocol.Collection) {},
+		"hold":           func(state *protocol.Collection) { state.IsHeld = true },
+		"key generation": func(state *protocol.Collection) { state.MinGeneration = 2 },
+	} {
+		f, id := newFixture(t), getCollectionObjectID("a")
+		f.storeInCollection("a", 1)
+		recorded, overwrite := f.records.FindObject(id).Label, f.newCollectionStore("a", 1)
+		transfer := f.prepareStore(overwrite)
+		f.changeCollection(change)
+		f.beginGeneration()
+		pending := protocol.Label{Object: id, Transfer: transfer, Version: protocol.Version(transfer), Digest: overwrite.Items[0].Digest}
+		f.adoptLabel(peerA, pending)
+		f.adoptLabel(peerB, recorded)
+		served, kept := recorded, pending
+		if rule == "none" {
+			served, kept = pending, recorded
+		}
+		expectEqual(t, "served version under the rule "+rule, f.records.FindObject(id).Label.Version, served.Version)
+		listed, _ := f.FindListedCopy(id, kept.Version)
+		expectEqual(t, "kept copy under the rule "+rule, listed, kept.GetRef())
+	}
+}
+
 func TestAHoldRefusesDeletesUntilALaterRevisionEndsIt(t *testing.T) {
 	f := newFixture(t)
 	f.changeCollection(func(*protocol.Collection) {})

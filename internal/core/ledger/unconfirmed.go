@@ -97,11 +97,17 @@ func (l *Ledger) failsPrecondition(item *protocol.StoreItem) bool {
 	return code == protocol.CodePreconditionFailed || code == protocol.CodeDenied
 }
 
+// refusesItem reports whether the record or the state of a collection rules out the commit of item.
+func (l *Ledger) refusesItem(item *protocol.StoreItem) bool {
+	current := l.records.FindObject(item.Object)
+	return l.failsPrecondition(item) || current != nil && l.collections.IsUnderHold(item.Object) || l.collections.CheckItem(item, current) != protocol.CodeOK
+}
+
 // isLive reports whether a version is recorded, or a Commit could have recorded it. An Abort or a retry does not rule
 // that out, because a deposed leader appends those for transfers that its successor commits and acknowledges.
 func (p *projection) isLive(ref protocol.CopyRef) bool {
 	item := p.openItems[ref]
-	return p.observeRecord(ref.Object) == ref.Version || item != nil && ref.Version > p.highestVersions[ref.Object] && !p.ledger.failsPrecondition(item)
+	return p.observeRecord(ref.Object) == ref.Version || item != nil && ref.Version > p.highestVersions[ref.Object] && !p.ledger.refusesItem(item)
 }
 
 // reportVersions marks the versions that have ended in the projection as uncommitted, and lists those that it has recorded.
