@@ -15835,13 +15835,14 @@ func (z *PollGroups) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z PollReplica) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *PollReplica) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint32(o, z.WaitingBoot)
 	o = msgp.AppendUint64(o, z.FenceTerm)
+	o = msgp.AppendBool(o, z.NeedsAppliedCount)
 	return
 }
 
@@ -15882,6 +15883,14 @@ func (z *PollReplica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NeedsAppliedCount, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsAppliedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15895,8 +15904,8 @@ func (z *PollReplica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z PollReplica) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
+func (z *PollReplica) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -19335,6 +19344,54 @@ func (z *ReleaseParity) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ReleaseWitness) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, uint64(z.Peer))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ReleaseWitness) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Peer")
+				return
+			}
+			z.Peer = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ReleaseWitness) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *RemoveParity) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -19773,8 +19830,8 @@ func (z *ReplicaReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendUint64(o, uint64(z.Replica))
 	o, err = z.Route.MarshalMsg(o)
 	if err != nil {
@@ -19833,6 +19890,7 @@ func (z *ReplicaState) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendDuration(o, z.Latency)
+	o = msgp.AppendInt(o, z.AppliedCount)
 	return
 }
 
@@ -20108,6 +20166,14 @@ func (z *ReplicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AppliedCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AppliedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -20130,7 +20196,7 @@ func (z *ReplicaState) Msgsize() (s int) {
 	for za0003 := range z.MemberWatermarks {
 		s += z.MemberWatermarks[za0003].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + z.Monitors.Msgsize() + z.MonitorRecord.Msgsize() + msgp.DurationSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.Uint8Size + z.Monitors.Msgsize() + z.MonitorRecord.Msgsize() + msgp.DurationSize + msgp.IntSize
 	return
 }
 

@@ -92,6 +92,7 @@ var custodyRegistrations = []registration{
 	register[CheckUnlabelledBytes](74, RolePeer).admitRestricted(CredentialRevoked).since(FormatVersioned),
 	register[UnlabelledBytesStatus](75, noRoles).since(FormatVersioned),
 	register[DeclareFork](76, noRoles).since(FormatVersioned),
+	register[ReleaseWitness](77, RolePeer).since(FormatTolerance),
 }
 
 var registrationsByKind, registrationsByType = indexRegistrations(

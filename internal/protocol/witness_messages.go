@@ -115,6 +115,8 @@ type PollReplica struct {
 	WaitingBoot uint32
 	// FenceTerm asks a voter without a leader to move to that term, in which it acknowledges no entry of a silent leader.
 	FenceTerm uint64
+	// NeedsAppliedCount asks a voter to poll the others, for a removed caller that reaches too few of them.
+	NeedsAppliedCount bool
 }
 
 // ReplicaState describes the answering peer's replica. Replica is zero if it has none.
@@ -153,10 +155,17 @@ type ReplicaState struct {
 	MonitorRecord           MonitorRecord // Zero unless the answering peer has been a monitor of the group.
 	// Latency is the typical time of the replies that the answering peer gets, or 0 if it is unknown.
 	Latency time.Duration
+	// AppliedCount is the number of voters that the replica knows to have applied Route, or 0. See PollReplica.NeedsAppliedCount.
+	AppliedCount int
 }
 
 // UnlimitedUplink means that a measurement found no limit of the network.
 const UnlimitedUplink = math.MaxInt64
+
+// ReleaseWitness asks the leader to remove a voter, because only that peer has space for a document of the evacuating caller. The reply is Done.
+type ReleaseWitness struct {
+	Peer PeerID
+}
 
 // ProbeMembership asks whether a peer would become a witness of a group. The reply is ReplicaCount or a refusal.
 type ProbeMembership struct {

@@ -37,7 +37,7 @@
   Asking only after the refusal failed the first stores after a delete.
 - **Fifth fix:** A further tester restarted the large peers, which then had no sample until their next handoffs, and admitted stores. A peer that uses over a tenth of its storage now first asks 16 random peers.
   The test of small groups then failed 2 of 8 seeds: stores filled 70 to 72.4%, and its evacuation of 28% of the storage needs at most 71.6%. From 55%, a peer therefore also refreshes its sample before it admits a store. 16 seeds then filled 69.7 to 71.1%.
-- **Still open:** At 67%, with two large quotas and rotation paused, one large peer in danger kept 1 or 2 documents in 2 of 6 runs. In the one examined, its evacuation had filled every small peer, and the other large one witnessed that document's group.
-  That is [the wait beside witnesses](evacuation-waits-beside-witnesses.md). With rotation, every run became safe within 20 s.
+- **Last case:** At 67%, with two large quotas and rotation paused, one large peer in danger kept 1 or 2 documents in 2 of 6 runs. In the one examined, its evacuation had filled every small peer, and the other large one witnessed that document's group.
+  That is [the wait beside witnesses](evacuation-waits-beside-witnesses.md), and the group now releases that witness. With rotation, every run became safe within 20 s.
 - **Cost:** Three appended fields. In an archive that is over 55% full, a peer that is offered stores sends up to 64 offers at once and then one a second, and delays its answer by up to 1 s. After many refused stores, it can therefore take a minute to notice a delete. Above two thirds, a rotation asks up to 12 peers before it chooses. The limit remains an estimate that lags an import: 100 simulated peers with 8 large quotas fill 73%. Peers and leaders of an earlier release do not contribute to it.
-- **Test:** `TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas`, `TestStorageOfADepartedPeerAdmitsNoStores`, `TestSmallGroupsAdmitNoStoresBeyondTheStorageLimit`, `TestDeleteAdmitsStoresToAFullArchiveWithoutRotation`, `TestRestartedPeerAdmitsNoStoresBeyondTheStorageLimit`, `TestKnownIssueEvacuationFillsEveryPeerButAWitness`.
+- **Test:** `TestStoresLeaveRoomForAnEvacuationWithUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationWithManyUnequalQuotas`, `TestStoresLeaveRoomForAnEvacuationBesideFewLargeQuotas`, `TestStorageOfADepartedPeerAdmitsNoStores`, `TestSmallGroupsAdmitNoStoresBeyondTheStorageLimit`, `TestDeleteAdmitsStoresToAFullArchiveWithoutRotation`, `TestRestartedPeerAdmitsNoStoresBeyondTheStorageLimit`, `TestGroupReleasesTheOnlyPeerWithSpaceForAnEvacuation`.

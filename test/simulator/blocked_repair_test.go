@@ -336,9 +336,28 @@ func TestRemovedWitnessDeletesItsLogBesideTwoCutLinks(t *testing.T) {
 	testassert.RequireNoError(t, findRetainedLog(t, 1))
 }
 
-func TestKnownIssueRemovedWitnessKeepsItsLogBesideThreeCutLinks(t *testing.T) {
+func TestRemovedWitnessDeletesItsLogBesideThreeCutLinks(t *testing.T) {
 	t.Parallel()
-	testassert.ExpectKnownIssue(t, findRetainedLog(t, 2))
+	testassert.RequireNoError(t, findRetainedLog(t, 2))
+}
+
+func TestRemovedWitnessKeepsItsLogWhileItsInformantReachesNoVoter(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, minimalShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		removed, informant := followers[0], followers[1]
+		c.cutLinksOf(removed, leader, followers[2], followers[3])
+		c.dropMessages(func(from, _ *host, message protocol.Message) bool {
+			_, isPoll := message.(*protocol.PollReplica)
+			return isPoll && from == informant
+		})
+		removed.setState(protocol.PeerDanger)
+		c.assertTrue(!c.RunUntil(time.Minute, removed.node.IsEmpty), "the witness has deleted its log on the evidence of one voter")
+		c.assertTrue(!c.isWitness(removed, 0), "the group has not removed the witness in danger")
+		c.passMessages()
+		c.waitForCondition(20*time.Second, "the removed witness is empty", removed.node.IsEmpty)
+		removed.setState(protocol.PeerActive)
+	})
 }
 
 func TestGroupOutlivesItsLeaderIfOnlyHalfHaveAppliedARemoval(t *testing.T) {

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -373,33 +374,55 @@ func TestRestartedPeerAdmitsNoStoresBeyondTheStorageLimit(t *testing.T) {
 	})
 }
 
-func TestKnownIssueEvacuationFillsEveryPeerButAWitness(t *testing.T) {
+func TestGroupReleasesTheOnlyPeerWithSpaceForAnEvacuation(t *testing.T) {
 	t.Parallel()
 	const documentSize, largeQuota = 200_000, 30e6
-	size := spareShape
-	size.objectCount = 60
-	var violation error
-	runScript(t, size, func(c *cluster) {
-		c.setRotationPaused(true)
-		c.storeLargeDocuments(c.objects, documentSize)
-		holder := c.findFullestHolder()
-		_, followers := c.getRoles()
-		for _, h := range c.hosts {
-			h.disk.quota = h.node.Holder.GetStatus().ByteCount + 3*documentSize/2
-		}
-		holder.disk.quota, followers[0].disk.quota = largeQuota, largeQuota
-		receivers := c.listHosts(func(h *host) bool { return h != holder && !c.isWitness(h, 0) })
+	for _, test := range []struct{ witnessCount, roleIndex int }{{5, 0}, {5, 1}, {3, 0}, {3, 1}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			size := spareShape
+			size.objectCount, size.witnessCount = 60, test.witnessCount
+			runScript(t, size, func(c *cluster) {
+				c.setRotationPaused(true)
+				if test.witnessCount == protocol.MinVoterCount { // The smallest group needs a successor without copies.
+					for _, h := range c.listHosts(func(h *host) bool { return !c.isWitness(h, 0) })[:1] {
+						h.disk.quota = 1
+					}
+				}
+				c.storeLargeDocuments(c.objects, documentSize)
+				holder := c.findFullestHolder()
+				leader, followers := c.getRoles()
+				large := []*host{leader, followers[0]}[test.roleIndex]
+				for _, h := range c.hosts {
+					h.disk.quota = cmp.Or(h.disk.quota, h.node.Holder.GetStatus().ByteCount+3*documentSize/2)
+				}
+				holder.disk.quota, large.disk.quota = largeQuota, largeQuota
+				holder.setState(protocol.PeerDanger)
+				c.waitForCondition(30*time.Second, "the holder has no copy", func() bool {
+					route := c.oracle.groups[0].route
+					c.assertTrue(route.CountVoters() >= max(test.witnessCount-1, protocol.MinVoterCount), "the group has %d voters", route.CountVoters())
+					c.assertTrue(!c.isWitness(large, 0) || len(large.disk.copies) == 0, "a witness has a copy of its group")
+					return len(holder.disk.copies) == 0
+				})
+				c.assertTrue(len(large.disk.copies) > 0, "the evacuation has not needed the witness with space")
+			})
+		})
+	}
+}
+
+func TestGroupReleasesNoWitnessWhileAnotherPeerHasSpace(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, spareShape, func(c *cluster) {
+		holder := c.getHolder(c.objects[0])
+		leader, followers := c.getRoles()
+		holder.dropsStreams = true
 		holder.setState(protocol.PeerDanger)
-		if violation = c.waitForEmptyHolder(holder); violation == nil {
-			return
+		for range 10 {
+			holder.process.Run(func() {
+				holder.process.Reactor.Notify(leader.record.ID, &protocol.GroupRequest{Body: protocol.Operation{Message: &protocol.ReleaseWitness{Peer: followers[0].record.ID}}})
+			})
+			c.assertTrue(!c.RunUntil(2*time.Second, func() bool { return !c.isWitness(followers[0], 0) }), "the group has released a witness")
 		}
-		for _, h := range receivers {
-			freeByteCount := h.disk.quota - h.node.Holder.GetStatus().ByteCount
-			c.assertTrue(freeByteCount < documentSize, "peer %s has %d free bytes, expected fewer than %d", h, freeByteCount, documentSize)
-		}
-		// The same quota on a non-witness completes the evacuation.
-		receivers[0].disk.quota = largeQuota
-		c.assertNoError(c.waitForEmptyHolder(holder))
+		holder.dropsStreams = false
+		holder.setState(protocol.PeerActive)
 	})
-	testassert.ExpectKnownIssue(t, violation)
 }

@@ -319,14 +319,13 @@ func TestSlowReceiverIsChosenIfEveryFastOneRefusesItsStreams(t *testing.T) {
 	}))
 }
 
-func TestKnownIssueStallingFastReceiversHideASlowOne(t *testing.T) {
+func TestSlowReceiverIsChosenIfEveryFastOneStalls(t *testing.T) {
 	t.Parallel()
-	testassert.ExpectKnownIssue(t, findHiddenSlowReceiver(t, func(h *host, isActive bool) { h.dropsIncomingStreams = isActive }))
+	testassert.RequireNoError(t, findHiddenSlowReceiver(t, func(h *host, isActive bool) { h.dropsIncomingStreams = isActive }))
 }
 
-func TestKnownIssueStallingFastReceiversBlockAnEvacuation(t *testing.T) {
+func TestEvacuationPassesStallingFastReceivers(t *testing.T) {
 	t.Parallel()
-	var violation error
 	runPausedScript(t, spareShape, func(c *cluster) {
 		_, fast := c.limitFirstReceiver(1_000_000, 40_000)
 		for _, h := range fast {
@@ -334,16 +333,13 @@ func TestKnownIssueStallingFastReceiversBlockAnEvacuation(t *testing.T) {
 		}
 		holder := c.getHolder(c.objects[0])
 		holder.setState(protocol.PeerDanger)
-		if !c.RunUntil(3*time.Minute, func() bool { return len(holder.disk.copies) == 0 }) {
-			violation = errors.New("the holder in danger still has its copy after 3 minutes")
-		}
+		c.waitForCondition(time.Minute, "the holder in danger has no copy", func() bool { return len(holder.disk.copies) == 0 })
 		for _, h := range c.hosts {
 			h.dropsIncomingStreams = false
 			h.setState(protocol.PeerActive)
 		}
 		c.RunFor(2 * time.Minute)
 	})
-	testassert.ExpectKnownIssue(t, violation)
 }
 
 func TestHolderReturnsToARecoveredReceiverBesideAStallingOne(t *testing.T) {

@@ -50,6 +50,7 @@ type failedReceiver struct {
 	expiresAt reactor.Instant
 	// firstFaultAt and lastFaultAt bound its latest consecutive failures that count as its fault. They are zero if the last one does not.
 	firstFaultAt, lastFaultAt reactor.Instant
+	isFaulty                  bool // See markFaulty.
 }
 
 func newStreamResults(r *reactor.Reactor, setFault func(protocol.RefusalReason, error)) *streamResults {
@@ -94,6 +95,13 @@ func (s *streamResults) recordFailure(receiver protocol.PeerID, cause protocol.H
 		s.recordBrokenStream(receiver)
 	} else {
 		s.forgetBrokenStreams()
+	}
+}
+
+// markFaulty records that the last stream to receiver stalled or broke while their control connection worked, which no outage of this peer explains.
+func (s *streamResults) markFaulty(receiver protocol.PeerID) {
+	if rank := s.getFailureRank(receiver); rank > 0 {
+		s.failedReceivers[rank-1].isFaulty = true
 	}
 }
 
@@ -145,13 +153,13 @@ func (s *streamResults) getFailedReceiver(peer protocol.PeerID) failedReceiver {
 	return failedReceiver{}
 }
 
-// listFaultyReceivers returns the peers that have failed every stream for minFaultPeriod.
+// listFaultyReceivers returns the peers that have failed every stream for minFaultPeriod, and those of markFaulty.
 // It omits those whose last failure precedes that of any other peer, so that each gets another stream and can show its recovery.
 func (s *streamResults) listFaultyReceivers() (ids []protocol.PeerID) {
 	for _, failed := range s.failedReceivers {
 		switch {
 		case s.reactor.GetNow() >= failed.expiresAt:
-		case failed.lastFaultAt-failed.firstFaultAt >= minFaultPeriod:
+		case failed.isFaulty, failed.lastFaultAt-failed.firstFaultAt >= minFaultPeriod:
 			ids = append(ids, failed.id)
 		default:
 			ids = nil

@@ -35,6 +35,12 @@ type poller struct {
 	round     *pollRound // Nil between two rounds.
 	isQueued  bool       // Its next round waits in Host.listedPolls.
 	createdAt reactor.Instant
+
+	// needsAppliedCount is set if the replica evacuates, was removed, and did not reach half of the voters in its last round.
+	needsAppliedCount bool
+	// appliedCount voters, this replica included, had applied the configuration of appliedRoute in its last round.
+	appliedRoute protocol.Position
+	appliedCount int
 }
 
 // pollRound is one poll and its calls.
@@ -167,7 +173,7 @@ func (p *poller) sendPoll(round *pollRound, peer protocol.PeerID) {
 	r := p.replica
 	round.asked = append(round.asked, peer)
 	round.pendingCount++
-	query := &protocol.PollReplica{Group: r.group, FenceTerm: r.check.GetFenceTerm()}
+	query := &protocol.PollReplica{Group: r.group, FenceTerm: r.check.GetFenceTerm(), NeedsAppliedCount: p.needsAppliedCount && r.getGroupConfig().HasPeer(peer)}
 	if r.getPhase() == restart.PhaseChecking && len(r.check.ListAwaitedPeers()) > 0 {
 		query.WaitingBoot = r.boot
 	}
@@ -187,6 +193,9 @@ func (p *poller) sendPoll(round *pollRound, peer protocol.PeerID) {
 		if err != nil {
 			p.scheduleRetry(round, peer)
 		} else if answer.Route.Group == r.group {
+			if !query.NeedsAppliedCount {
+				answer.AppliedCount = 0 // Otherwise one peer could make any replica delete its log.
+			}
 			r.check.RecordAnswer(round.Poll, r.getGroupConfig().Position, peer, answer)
 			if round.MergeGroupConfig(answer.Route) {
 				r.host.table.Routes.MergeGroupConfig(answer.Route)
@@ -209,6 +218,7 @@ func (p *poller) evaluateRound(round *pollRound) {
 	}
 	p.round = nil
 	round.releaseSlot()
+	p.countAppliedVoters(round)
 	p.reactor.Defer(r.host.removalPolls.startRounds)
 	switch decision.Action {
 	case restart.ActionDelete:
@@ -226,6 +236,18 @@ func (p *poller) evaluateRound(round *pollRound) {
 		p.scheduleRound(p.reactor.ScaleTimeout(pollInterval))
 	}
 	r.saveWatermark()
+}
+
+// countAppliedVoters lets a removed replica learn through one voter that the group no longer needs it.
+func (p *poller) countAppliedVoters(round *pollRound) {
+	r, route := p.replica, round.GetGroupConfig()
+	appliedCount, silentCount := round.CountVoters(r.id)
+	member, isMember := route.FindReplica(r.id)
+	p.needsAppliedCount = !isMember && 2*silentCount > route.CountVoters() && r.host.table.Peers.IsEvacuating(p.reactor.Self) &&
+		route.Position.GetGeneration() == r.getGroupConfig().Position.GetGeneration()
+	if isMember && !member.IsLearner && r.durableRoute.Position == route.Position {
+		p.appliedRoute, p.appliedCount = route.Position, appliedCount+1
+	}
 }
 
 // GetReplicaState returns what this peer knows about a group.
@@ -259,6 +281,12 @@ func (h *Host) handlePoll(request reactor.Request, query *protocol.PollReplica) 
 		return
 	}
 	state.Uplink, state.Latency = h.GetUplink(), h.reactor.GetLatency()
+	if query.NeedsAppliedCount {
+		replica.poller.scheduleRound(pollInterval)
+		if replica.poller.appliedRoute == state.Route.Position {
+			state.AppliedCount = replica.poller.appliedCount
+		}
+	}
 	if member, isMember := replica.getGroupConfig().FindPeer(request.Caller.ID); isMember {
 		replica.poller.handleMemberPoll(member)
 		if replica.leadership != nil {

@@ -156,6 +156,9 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 		l.checkTransfer(caller.ID, request, reply)
 	case *protocol.GetPlacementHints:
 		reply(l.placer.getHints())
+	case *protocol.ReleaseWitness:
+		l.repairer.checkReleaseRequest(caller.ID, request.Peer)
+		reply(&protocol.Done{})
 	case *protocol.GetGroupStatus:
 		l.reader.answerConfirmed(reply, func() protocol.Message { return l.planner.completeStatus(l.reader.getGroupStatus(caller, request)) })
 	case *protocol.AwaitProtection:

@@ -26,13 +26,16 @@ type receiverProbe struct {
 	expiresAt     reactor.Instant
 }
 
+func (r *repairer) hasUnhealthyMember() bool {
+	return slices.ContainsFunc(r.leader.GetGroupConfig().Members, func(member protocol.Member) bool {
+		return !r.table.Peers.IsEligible(member.Peer) || !r.leader.IsResponsive(member)
+	})
+}
+
 // releaseReceiver reports whether it removed a healthy follower, because an evacuating holder reaches no other eligible peer.
 func (r *repairer) releaseReceiver() bool {
 	members := r.leader.GetGroupConfig().Members
-	isUnhealthy := func(member protocol.Member) bool {
-		return !r.table.Peers.IsEligible(member.Peer) || !r.leader.IsResponsive(member)
-	}
-	if len(members) <= protocol.MinVoterCount || r.table.Peers.GetEligibleCount() >= len(members)+minNonWitnessCount || slices.ContainsFunc(members, isUnhealthy) {
+	if len(members) <= protocol.MinVoterCount || r.table.Peers.GetEligibleCount() >= len(members)+minNonWitnessCount || r.hasUnhealthyMember() {
 		return false
 	}
 	if r.reactor.GetNow() >= r.receiverProbe.expiresAt {

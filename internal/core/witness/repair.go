@@ -23,6 +23,7 @@ import (
 //	change_slots.go      bounds the changes that the groups of one leader run at a time
 //	mass_failure.go      paces the repairs after a split or a mass failure
 //	receiver_release.go  frees a witness as the receiver of an evacuation
+//	requested_release.go frees the one that a holder in a full archive names
 //	leader_transfer.go   hands the leadership to another voter
 //	starved_leader.go    does so if only the leader is slow
 //
@@ -55,12 +56,13 @@ type repairer struct {
 	// moved is the healthy voter that the current learner, or the newest voter, replaces.
 	moved protocol.ReplicaID
 
-	slot          changeSlot
-	recruiting    recruitmentState
-	learner       learnerProgress
-	massFailure   massFailureState
-	receiverProbe receiverProbe
-	starvation    starvationState
+	slot           changeSlot
+	recruiting     recruitmentState
+	learner        learnerProgress
+	massFailure    massFailureState
+	receiverProbe  receiverProbe
+	releaseRequest releaseRequest
+	starvation     starvationState
 }
 
 func newRepairer(shared leaderContext, host *multiraft.Host, population *population, changes *reactor.CallQueue, countReplacement func()) *repairer {
@@ -98,7 +100,7 @@ func (r *repairer) repairGroup() {
 	case (needsReplacement || isShort) && r.isRecruitmentBlocked(voters) && r.rotateLeadership():
 	case needsReplacement:
 		r.recruitWitness(r.planReplacement(voters, worst))
-	case r.releaseReceiver():
+	case r.releaseRequestedVoter(), r.releaseReceiver():
 	case isShort:
 		r.recruitWitness(r.planReplacement(voters, voterFacts{}))
 	case r.moveSlowReplica(voters):

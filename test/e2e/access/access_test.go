@@ -75,6 +75,7 @@ var accessRules = map[string]accessRule{
 	"MergeSurvivor":        {roles: peerRole, path: groupPath},
 	"PrepareHandoff":       {roles: peerRole, path: groupPath, isForSalvage: true},
 	"Commit":               {roles: peerRole, path: groupPath},
+	"ReleaseWitness":       {roles: peerRole, path: groupPath},
 	"ReportDamage":         {roles: peerRole, path: groupPath, standings: protocol.CredentialRevoked},
 	"CheckTransfer":        {roles: peerRole, path: groupPath, isForSalvage: true},
 	"CheckUnlabelledBytes": {roles: peerRole, path: groupPath, standings: protocol.CredentialRevoked},

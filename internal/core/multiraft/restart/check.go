@@ -125,6 +125,12 @@ func (p *Poll) MergeGroupConfig(route protocol.GroupConfig) (isNewer bool) {
 // HasAnswered reports whether voter has answered this poll.
 func (p *Poll) HasAnswered(voter protocol.ReplicaID) bool { return p.answers[voter] != nil }
 
+// CountVoters returns how many voters of the newest configuration, apart from self, have applied it, and how many have not answered.
+func (p *Poll) CountVoters(self protocol.ReplicaID) (appliedCount, silentCount int) {
+	sum := tallyAnswers(p.newest, p.answers, self)
+	return sum.appliedCount, len(sum.silentPeers)
+}
+
 // RecordAnswer adds the answer of a member or a monitor to poll. ownRoute is the position of the replica's configuration.
 func (c *Check) RecordAnswer(poll *Poll, ownRoute protocol.Position, peer protocol.PeerID, answer *protocol.ReplicaState) {
 	if !answer.IsRetired {

@@ -100,7 +100,8 @@ func decideRemoval(newest protocol.GroupConfig, current tally, facts Facts) (act
 		return action, false
 	}
 	voterCount := newest.CountVoters()
-	hasMajority, hasHalf := 2*current.appliedCount > voterCount, 2*current.appliedCount >= voterCount
+	appliedCount := max(current.appliedCount, current.reportedAppliedCount)
+	hasMajority, hasHalf := 2*appliedCount > voterCount, 2*appliedCount >= voterCount
 	if newest.Position.GetGeneration() != facts.Route.GetGeneration() {
 		return ActionSupersede, hasMajority
 	}
@@ -182,7 +183,9 @@ type tally struct {
 	silentPeers  []protocol.PeerID // Of the voters without an answer.
 	hasMajority  bool              // Counting the replica itself.
 	appliedCount int               // Of the voters that have applied the route.
-	freshest     LogTail
+	// reportedAppliedCount is the highest appliedCount that one of those voters has found in a poll of its own.
+	reportedAppliedCount int
+	freshest             LogTail
 	// The following fields are set if any answer has them.
 	hasLeader, acceptsRollbackEvidence bool
 }
@@ -196,6 +199,9 @@ func tallyAnswers(route protocol.GroupConfig, answers answerSet, self protocol.R
 		default:
 			if answer.Route.Position >= route.Position {
 				sum.appliedCount++
+			}
+			if answer.Route.Position == route.Position {
+				sum.reportedAppliedCount = max(sum.reportedAppliedCount, answer.AppliedCount)
 			}
 			if !isUnawareOfPromotion(answer) {
 				sum.freshest = getFresher(sum.freshest, getReportedTail(answer))
