@@ -699,3 +699,5 @@ The last changes of the previous section had no second reader:
 | `TestHolderIsMarkedSoonIfTheDirectoryOrAReaderTells` | The document had moved after the first pause, so the read did not reach the paused peer. | The second pause takes the current holder. |
 | `TestFailedEncoderIsReplacedWithinSeconds` | A simulated disk did not report the delay of a hung derivation, as a real store does, so its peer accepted a row. | The simulated disk reports it. The test is unchanged. |
 | `TestStalledSpliceClosesTheIdleSplicesOfItsPeer` | Under the race detector its other exchanges took 11 s, and the peer closed the stream that had sent no request. | That stream opens last. Without its stall, the test still fails. |
+| `TestKnownIssueStallingFastReceivers...` (two), `TestKnownIssueRemovedWitnessKeepsItsLogBesideThreeCutLinks`, `TestKnownIssueEvacuationFillsEveryPeerButAWitness` | Fixed. | Inverted and renamed. The evacuations must end within 60 and 30 s, instead of 180 and 90. |
+| `TestKnownIssueAlertMissesAnotherAddressOfOneNAT` | A wait now names a holder at an adjacent address. | Its second address is from another block. |

@@ -12,7 +12,7 @@ A volunteer could limit only a rate. A metered link needs a total, and a shared 
 | A gate in the transport | Every timer of the core would keep failing, and each component would need a way back from its stop. Not built. |
 | **The process stops the peer, and later starts a new one** | The handoffs are those of SIGTERM, and no socket remains. The process keeps the lock, and answers `danger` and `doctor`. |
 
-A paused peer hears no alert. It is normally empty.
+A paused peer is normally empty, and then hears no alert. One with documents [polls for it](bugs/paused-peer-hears-no-alert.md).
 
 ## The month
 

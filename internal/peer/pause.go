@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"custody/internal/base/fsutil"
@@ -49,8 +50,8 @@ func awaitAllowance(ctx context.Context, config Config, pause allowance.Pause) (
 		return err
 	}
 	defer func() { err = errors.Join(err, locked.Close()) }()
-	usage := readUsage(config, locked)
 	for ctx.Err() == nil {
+		usage := readUsage(config, locked)
 		if now := time.Now(); !pause.IncludesTime(now) {
 			pause = limits.FindPause(now, usage, limits.GetReserve(0, 0))
 		}
@@ -66,11 +67,26 @@ func awaitAllowance(ctx context.Context, config Config, pause allowance.Pause) (
 		report := control.Report{
 			Pause: current.String(), Traffic: control.Traffic{Used: units.Size(usage.ByteCount), Limit: limits.MonthlyTraffic}, PagePort: config.PagePort,
 		}
-		if err := waitDuringPause(ctx, locked, current, report); err != nil {
+		if isAlerted, err := waitUnlessAlerted(ctx, config, locked, current, report); err != nil || isAlerted {
 			return err
 		}
 	}
 	return nil
+}
+
+// waitUnlessAlerted is waitDuringPause, but ends early once awaitAlert has an alert.
+func waitUnlessAlerted(ctx context.Context, config Config, locked *datadir.Locked, pause allowance.Pause, report control.Report) (isAlerted bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var poller sync.WaitGroup
+	poller.Go(func() {
+		if isAlerted = awaitAlert(ctx, config, locked); isAlerted {
+			cancel()
+		}
+	})
+	err = waitDuringPause(ctx, locked, pause, report)
+	cancel()
+	poller.Wait()
+	return isAlerted, err
 }
 
 // isDangerSaved reports whether the last run knew of an alert on this peer, or had announced another state than "active".

@@ -98,8 +98,8 @@ func TestClearedPeerObeysTheAlertOfItsNextDomain(t *testing.T) {
 
 func TestKnownIssueAlertMissesAnotherAddressOfOneNAT(t *testing.T) {
 	table := createAlertTable(protocol.Order{Serial: 1, Kind: protocol.OrderAlert, Domain: "192.0.2.1"})
-	// One router has the addresses 192.0.2.1 and 192.0.2.2, and most observers see this peer at the second.
-	table.Peers.MergePeer(protocol.PeerRecord{ID: 2, Revision: 2, Address: "192.0.2.2:7100", Domain: "192.0.2.2"})
+	// One router has the addresses 192.0.2.1 and 198.51.100.2, and most observers see this peer at the second.
+	table.Peers.MergePeer(protocol.PeerRecord{ID: 2, Revision: 2, Address: "198.51.100.2:7100", Domain: "198.51.100.2"})
 	var violation error
 	if !table.Peers.IsAlerted(2) {
 		violation = errors.New("a peer behind the alerted router is not alerted")

@@ -152,13 +152,24 @@ func isSameDomain(left, right string) bool {
 // sharedAddressSpace is the inside of carrier-grade NATs.
 var sharedAddressSpace = netip.MustParsePrefix("100.64.0.0/10")
 
-// mayShareAddress reports whether domain is a public IP address, and the domain of an outbound-only peer is still its address behind a NAT.
+// A router's or a carrier's pool of addresses is usually one block with a prefix of at least these lengths.
+const (
+	ipv4PoolBitCount = 24
+	ipv6PoolBitCount = 56
+)
+
+// mayShareAddress reports whether domain is a public IP address behind which peer may be. Its own domain
+// is then another address of the same pool, or it is outbound-only and that domain is still its address behind a NAT.
 func mayShareAddress(peer protocol.PeerRecord, domain string) bool {
 	isInternal := func(address netip.Addr) bool { return address.IsPrivate() || sharedAddressSpace.Contains(address) }
 	// Any other name gives the zero address, which is in no range.
 	alerted, _ := netip.ParseAddr(domain)
 	own, _ := netip.ParseAddr(peer.Domain)
-	return alerted.IsGlobalUnicast() && !isInternal(alerted) && isInternal(own) && peer.Reachability.IsOutboundOnly
+	pool := netip.PrefixFrom(alerted, ipv6PoolBitCount)
+	if alerted.Is4() {
+		pool = netip.PrefixFrom(alerted, ipv4PoolBitCount)
+	}
+	return alerted.IsGlobalUnicast() && !isInternal(alerted) && (pool.Contains(own) || isInternal(own) && peer.Reachability.IsOutboundOnly)
 }
 
 // selectExpiredHolders returns those of the expired peers that hold objects, kept versions or copies of rebuilt documents, and that no group knows to be outside domain.

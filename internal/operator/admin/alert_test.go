@@ -26,3 +26,17 @@ func TestAlertIncludesExpiredHolderOfKeptVersion(t *testing.T) {
 		t.Errorf("the scope has %v, expected peer 7", ids)
 	}
 }
+
+func TestAlertOnAnAddressCannotRuleOutItsPool(t *testing.T) {
+	for _, test := range []struct {
+		alerted, own string
+		expected     bool
+	}{
+		{"192.0.2.1", "192.0.2.2", true}, {"192.0.2.1", "198.51.100.2", false}, {"192.0.2.1", "north", false}, {"10.0.0.1", "10.0.0.2", false},
+		{"2001:db8:0:1::1", "2001:db8:0:2::9", true}, {"2001:db8:0:1::1", "2001:db8:1:1::1", false}, {"north", "north-east", false},
+	} {
+		if actual := mayShareAddress(protocol.PeerRecord{Domain: test.own}, test.alerted); actual != test.expected {
+			t.Errorf("mayShareAddress of %q for the alert on %q is %t, expected %t", test.own, test.alerted, actual, test.expected)
+		}
+	}
+}

@@ -48,7 +48,7 @@ func (e *Evacuation) checkCompleteness() error {
 			"'custody revoke --absent-for' gives them up", e.ExpiredPeerCount))
 	}
 	if len(e.UnlocatedPeers) > 0 {
-		causes = append(causes, fmt.Sprintf("the peers %v have documents and do not know their public address, so they may be behind this one: "+
+		causes = append(causes, fmt.Sprintf("the peers %v have documents, and their public address is unknown or adjacent to this one, so they may be behind the same router: "+
 			"'custody alert --peers' evacuates them", e.UnlocatedPeers))
 	}
 	if len(causes) == 0 {

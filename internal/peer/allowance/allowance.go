@@ -1,5 +1,5 @@
 // Package allowance decides, from a volunteer's active hours and monthly traffic, how much a peer may hold and when it must pause.
-// A paused peer has no network socket, so the limits cover all of its traffic. The functions are pure.
+// A paused peer only polls for alerts, and only while it has documents. The functions are pure.
 package allowance
 
 import (
@@ -35,6 +35,10 @@ const (
 
 	// CheckInterval is the longest time for which a running peer may overlook a Pause.
 	CheckInterval = time.Second
+
+	// minAlertPollDelay separates the polls of a paused peer that still has documents. Each has up to about alertPollSize bytes.
+	minAlertPollDelay = time.Minute
+	alertPollSize     = 16 << 10
 )
 
 // Limits are the volunteer's settings. Each zero field is no limit.
@@ -120,6 +124,17 @@ func (l Limits) FindPause(now time.Time, usage Usage, reserve Reserve) Pause {
 		return Pause{fmt.Sprintf("active_hours is %q", l.ActiveHours), now, start}
 	}
 	return Pause{}
+}
+
+// GetAlertPollDelay returns whether a paused peer may poll for alerts now, and the time until its next poll.
+// The polls spread over the month what remains of its traffic, including half of the margin, which a paused peer hardly needs.
+func (l Limits) GetAlertPollDelay(now time.Time, usage Usage) (delay time.Duration, isAllowed bool) {
+	if l.MonthlyTraffic == 0 {
+		return minAlertPollDelay, true
+	}
+	usage.AddBytes(now, 0)
+	pollCount := (int64(l.MonthlyTraffic) - l.GetMargin()/2 - usage.ByteCount) / alertPollSize
+	return max(getNextMonth(now).Sub(now)/time.Duration(max(pollCount, 1)), minAlertPollDelay), pollCount > 0
 }
 
 // GetMeanUploadRate returns the bytes per second that the peer can send during all active hours of a month, or zero for no limit.

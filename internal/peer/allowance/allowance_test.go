@@ -91,3 +91,20 @@ func TestWrongClockNeitherFreesTrafficNorStopsTheMonthlyReset(t *testing.T) {
 		}
 	}
 }
+
+func TestAlertPollsOfAPausedPeerStayWithinItsMonth(t *testing.T) {
+	for limit, maxDelay := range map[units.Size]time.Duration{12e6: 24 * time.Hour, 100e9: 2 * time.Minute} {
+		limits, now := Limits{MonthlyTraffic: limit}, time.Date(2030, 1, 2, 0, 0, 0, 0, time.UTC)
+		usage := Usage{Month: "2030-01", ByteCount: int64(limit) - limits.GetMargin()}
+		for now.Month() == time.January {
+			delay, isAllowed := limits.GetAlertPollDelay(now, usage)
+			if isAllowed {
+				usage.AddBytes(now, alertPollSize)
+			}
+			if delay > maxDelay || usage.ByteCount > int64(limit)-limits.GetMargin()/2 {
+				t.Fatalf("with a limit of %s, the delay at %s is %s after %d bytes, expected at most %s and half of the margin", limit, now, delay, usage.ByteCount, maxDelay)
+			}
+			now = now.Add(delay)
+		}
+	}
+}

@@ -324,3 +324,19 @@ func TestAlertOnAnAddressNamesAHolderWhosePublicAddressIsUnknown(t *testing.T) {
 		cluster.RunCommand("alert", "--domain", publicDomain, "--wait").ExpectExitCode(0)
 	})
 }
+
+func TestAlertOnAnAddressNamesAHolderAtAnAdjacentAddress(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true, Weight: 7})
+	const alertedDomain, adjacentDomain = "192.0.2.1", "192.0.2.2"
+	var peer *testcluster.Peer
+	for _, domain := range []string{alertedDomain, adjacentDomain} {
+		peer = harness.JoinWithInvitation(t, cluster, harness.InviteProfile(t, cluster, "peer", "--domain", domain))
+		cluster.StartPeer(peer)
+		harness.WaitForListedPeer(cluster, peer, "the peer accepts", func(row admin.Peer) bool { return row.IsAccepting })
+	}
+	harness.FillPeer(t, cluster, peer, 1, 100)
+	harness.ExpectOutputText(t, cluster.RunCommand("alert", "--domain", alertedDomain, "--wait").ExpectExitCode(4).Stderr, peer.ID.String(), "adjacent")
+	cluster.RunCommand("alert", "--domain", adjacentDomain, "--wait").ExpectExitCode(0)
+	cluster.RunCommand("alert", "--domain", alertedDomain, "--wait").ExpectExitCode(0)
+}

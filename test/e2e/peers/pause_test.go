@@ -55,6 +55,29 @@ func TestAlertedPeerEvacuatesAfterARestartDuringItsPause(t *testing.T) {
 	cluster.ExpectDocuments(documents)
 }
 
+func TestAlertReachesAPausedPeerThatStillHasDocuments(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	documents := harness.StoreGeneratedDocuments(cluster, 40)
+	peer, _ := harness.FindLargestHolder(cluster, documents)
+	peer.Kill()
+	directory := testassert.RequireValue(datadir.Open(peer.DataDirectory))
+	initial := testassert.RequireValue(directory.ReadTraffic())
+	defer startOutsideActiveHours(t, cluster, peer)()
+	cluster.WaitUntil("a poll before the alert has been counted", func(context.Context) error {
+		usage, err := directory.ReadTraffic()
+		if err == nil && usage.ByteCount == initial.ByteCount {
+			return fmt.Errorf("the count is still %d bytes", usage.ByteCount)
+		}
+		return err
+	})
+
+	cluster.RunCommand("alert", "--peers", harness.WriteInputFile(t, "peers", peer.ID.String()), "--wait", "--timeout", "4m").ExpectExitCode(0)
+	waitForPauseState(cluster, peer, true)
+	harness.ExpectEmptyDisk(t, peer)
+	cluster.ExpectDocuments(documents)
+}
+
 func TestPausingPeerReportsItsEmptyDiskToALateAlertWait(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
