@@ -24,6 +24,6 @@ An unsigned comment is not enough to be signed: an administrator with a wrong ke
 
 The result of the comparison is cached only after 16 groups. With the earlier rule, the second `put` of a wrong key in an empty archive confirmed that key for good.
 
-**What remains** without a renewal: a wrong key under which 16 sampled groups have names, and none under the right key.
+[`upgrade finalize` signs it too](bugs/finalize-leaves-key-check-unsigned.md). **What remains** without either: a wrong key under which 16 sampled groups have names, and none under the right key.
 
 **Cost.** A profile whose certificate has no check waits for its connection before its first read, which is one more round trip until it is renewed.

@@ -21,7 +21,7 @@ every group has it. This cannot be undone: an earlier release then refuses to st
 
 The command does not wait for late volunteers. Their peers serve and hand on what they hold, lose their witness
 replicas, and get nothing new until they are upgraded. It refuses if the upgraded peers are too few to take over.
-Repeating it is safe.
+Repeating it is safe. With the CA key, it also signs the key check into the peers' certificates that lack it.
 
 From then on, parity protects the documents unless that setting is off; the command warns if it cannot fit.
 Groups of five witnesses grow to seven while the archive has 40 dialable peers.`,
@@ -29,17 +29,47 @@ Groups of five witnesses grow to seven while the archive has 40 dialable peers.`
 	}
 	isDryRun := finalizeCommand.Flags().Bool("dry-run", false, "list the peers that are not upgraded, check that the others suffice, and change nothing")
 	keepsWitnessCount := finalizeCommand.Flags().Bool("keep-witness-count", false, "keep five witnesses in each group, however many peers there are")
+	var issuerOptions issuerFlags
+	issuerOptions.addFlags(finalizeCommand)
 	app.setAdminAction(finalizeCommand, defaultEvacuationTimeout, func(ctx context.Context, archive *admin.Admin, _ []string) error {
 		upgrade, err := archive.PlanUpgrade(ctx)
 		if err != nil {
 			return err
 		}
 		upgrade.IsDryRun, upgrade.KeepsWitnessCount = *isDryRun, *keepsWitnessCount
+		if !upgrade.IsDryRun && upgrade.CheckFeasibility() == nil && archive.HasPeerWithoutKeyCheck(ctx, upgrade) {
+			// A refusal would withhold parity, and would stop no wrong key.
+			if err := app.signKeyCheck(ctx, archive, &issuerOptions); err != nil {
+				app.printNotice("warning: some peers have no signed key check, so a profile with a wrong sealing key can pass: %v", err)
+			}
+		}
 		return app.finalizeUpgrade(ctx, archive, upgrade)
 	})
 	command := &cobra.Command{Use: "upgrade", Short: "Finish the upgrade of the archive to this release"}
 	command.AddCommand(finalizeCommand)
 	return command
+}
+
+// signKeyCheck renews the peers' certificates, and keeps their expiry. A signed key is final, so unlike renew it signs none beside a name under another key.
+func (a *application) signKeyCheck(ctx context.Context, archive *admin.Admin, flags *issuerFlags) error {
+	issuer, operator, err := flags.loadIssuer(a)
+	if err != nil {
+		return err
+	}
+	verifyContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	unconfirmed := *operator
+	unconfirmed.LacksKeyCheck = true // The comment of a profile is no evidence.
+	if err := archive.GetSession().VerifyProfile(verifyContext, &unconfirmed); err != nil {
+		return err
+	}
+	issuer.ConfirmKeys()
+	issuer.Lifetime, issuer.KeepsLaterExpiry = 0, true
+	_, failures, err := archive.RenewPeers(ctx, issuer)
+	if err == nil && len(failures) > 0 {
+		err = fmt.Errorf("%d peers keep their certificate: run 'custody renew' when they are back", len(failures))
+	}
+	return err
 }
 
 func (a *application) finalizeUpgrade(ctx context.Context, archive *admin.Admin, upgrade *admin.Upgrade) error {

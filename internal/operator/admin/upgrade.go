@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"custody/internal/access/identity"
 	"custody/internal/base/concurrency"
 	"custody/internal/base/health"
 	"custody/internal/base/units"
@@ -33,6 +34,7 @@ type Upgrade struct {
 	// which an earlier release has not recorded. See journal/seats.md.
 	KeepsWitnessCount bool `json:"-"`
 
+	reachablePeers    []protocol.PeerID // In service.
 	requiredPeerCount int
 	movedByteCount    int64 // On OutdatedPeers.
 	// keptByteCount and storage are the load and the storage of the upgraded peers that accept copies. Stores count parity as load.
@@ -59,6 +61,9 @@ func (s *Survey) planUpgrade() *Upgrade {
 		requiredPeerCount: s.witnessCount + minHolderCount,
 	}
 	for _, peer := range s.Peers {
+		if peer.IsReachable && !peer.State.IsRetired() {
+			upgrade.reachablePeers = append(upgrade.reachablePeers, peer.ID)
+		}
 		switch {
 		case peer.isBelowFormat(protocol.NewestFormat):
 			upgrade.OutdatedPeers = append(upgrade.OutdatedPeers, peer)
@@ -129,6 +134,18 @@ func (a *Admin) PublishUpgrade(ctx context.Context, upgrade *Upgrade) error {
 		_ = a.session.RequestUpgrade(ctx, id) // 'custody status' names the peer whether or not its log does.
 		return nil
 	})
+}
+
+// HasPeerWithoutKeyCheck reports whether a reachable peer has a certificate of an early release, by which no client can check its key.
+func (a *Admin) HasPeerWithoutKeyCheck(ctx context.Context, upgrade *Upgrade) bool {
+	errNoKeyCheck := errors.New("the certificate has no key check")
+	return errors.Is(concurrency.VisitItems(ctx, upgrade.reachablePeers, peerConcurrency, func(ctx context.Context, _ int, id protocol.PeerID) error {
+		current, err := callPeer[*protocol.PeerCertificate](ctx, a, id, &protocol.GetCertificate{})
+		if err == nil && len(identity.Credentials{Certificate: string(current.Certificate)}.GetKeyChecks()) == 0 {
+			return errNoKeyCheck
+		}
+		return nil
+	}), errNoKeyCheck)
 }
 
 // WaitForUpgrade updates upgrade.PendingGroupCount until it is zero or ctx ends, and calls observe after each change.

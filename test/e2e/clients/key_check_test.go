@@ -131,3 +131,26 @@ func TestProfileCheckAsksFewGroupsWhileRepliesAreLate(t *testing.T) {
 	cluster.CutOffClients()
 	testassert.RequireNoError(t, connection.VerifyProfile(ctx, unchecked))
 }
+
+func TestFinalizeSignsTheKeyCheck(t *testing.T) {
+	t.Parallel()
+	cluster := startUnsignedCluster(t, testcluster.Options{GroupCount: 8})
+	wrongPath := writeUncheckedProfile(t, cluster.GetClientProfilePath(), changeSealingKey)
+	output := cluster.RunCommand("upgrade", "finalize", "--ca-key", filepath.Join(t.TempDir(), "absent.key")).ExpectExitCode(0)
+	harness.ExpectOutputText(t, output.Stderr, "no signed key check", "--ca-key")
+
+	cluster.RunCommand("upgrade", "finalize").ExpectExitCode(0)
+	harness.ExpectOutputText(t, cluster.RunCommand("put", "b/first", os.DevNull, "--profile", wrongPath).ExpectExitCode(2).Stderr, "signed key check of the peers")
+	cluster.RunCommand("put", "b/first", os.DevNull).ExpectExitCode(0)
+}
+
+func TestFinalizeSignsNoKeyBesideTheNamesOfAnother(t *testing.T) {
+	t.Parallel()
+	cluster := startUnsignedCluster(t, testcluster.Options{GroupCount: 8})
+	wrongPath := writeUncheckedProfile(t, cluster.GetAdminProfilePath(), changeSealingKey)
+	cluster.RunCommand("put", "b/first", os.DevNull, "--profile", wrongPath).ExpectExitCode(0)
+	cluster.PutDocuments(testcluster.GenerateDocuments("b", 1, 10))
+	output := cluster.RunCommand("upgrade", "finalize", "--profile", wrongPath, "--ca-key", cluster.GetAuthorityPath()).ExpectExitCode(0)
+	harness.ExpectOutputText(t, output.Stderr, "two sealing keys", "custody renew")
+	harness.ExpectOutputText(t, cluster.RunCommand("stat", "b/0", "--profile", wrongPath).ExpectExitCode(2).Stderr, "two sealing keys")
+}
