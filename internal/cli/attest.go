@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -148,17 +147,31 @@ func (a *application) compareFiles(ctx context.Context, directory string, manife
 		return err
 	}
 	tree.AddManifest(manifest)
-	unattested := slices.DeleteFunc(tree.ListUnmatchedPaths(), func(path string) bool {
-		return filepath.Base(path) == filetree.AttributeFileName || isSameFile(path, manifest.Path)
-	})
-	for _, path := range unattested {
-		a.printFileFailure(a.stderr, path, errorCheckFailed, fmt.Errorf("%s does not list it", manifest.Path))
-	}
-	if err := tree.CheckContents(ctx); err != nil || problemCount+len(unattested) == 0 {
+	unattestedCount := a.reportUnattestedFiles(directory, tree.ListUnmatchedPaths(), manifest)
+	if err := tree.CheckContents(ctx); err != nil || problemCount+unattestedCount == 0 {
 		return err
 	}
 	return newExitError(exitFailure, errorCheckFailed, "the signatures are valid, but %d of the %d documents have no equal file in %s, and %d files there are not attested",
-		problemCount, len(manifest.Entries), directory, len(unattested))
+		problemCount, len(manifest.Entries), directory, unattestedCount)
+}
+
+// reportUnattestedFiles accepts only the attestation itself, and the attribute files that an export of its documents can have.
+func (a *application) reportUnattestedFiles(directory string, relativePaths []string, manifest *fixity.Manifest) (unattestedCount int) {
+	attested, hasAttributes := filetree.ListAttestedPaths(manifest), false
+	for _, relative := range relativePaths {
+		path, err := directory+string(filepath.Separator)+filepath.FromSlash(relative), fmt.Errorf("%s does not list it", manifest.Path)
+		if filepath.Base(path) == filetree.AttributeFileName {
+			err, hasAttributes = attested.CheckAttributeFile(directory, relative), true
+		}
+		if err != nil && !isSameFile(path, manifest.Path) {
+			unattestedCount++
+			a.printFileFailure(a.stderr, path, errorCheckFailed, err)
+		}
+	}
+	if hasAttributes {
+		a.printNotice("warning: the content types and metadata in %s are not signed, so their values are not checked", filetree.AttributeFileName)
+	}
+	return unattestedCount
 }
 
 // isSameFile is false if path is a symbolic link.

@@ -3,8 +3,15 @@ package filetree
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
+
+	"golang.org/x/text/unicode/norm"
 
 	"custody/client"
 	"custody/internal/frontend/fixity"
@@ -55,4 +62,33 @@ func CollectEvidence(ctx context.Context, archive *client.Client, prefix string,
 		return nil, err
 	}
 	return builder, nil
+}
+
+// AttestedPaths has the form NFC of each path of an attestation, and of each directory above one, which ends in a slash.
+type AttestedPaths map[string]bool
+
+// ListAttestedPaths returns the entries for which an export of manifest can write a line.
+func ListAttestedPaths(manifest *fixity.Manifest) AttestedPaths {
+	paths := AttestedPaths{}
+	for _, entry := range manifest.Entries {
+		for relative := norm.NFC.String(entry.Path); !paths[relative]; relative = relative[:strings.LastIndex(strings.TrimSuffix(relative, "/"), "/")+1] {
+			paths[relative] = true
+		}
+	}
+	return paths
+}
+
+// CheckAttributeFile fails unless the file at relative, a path with slashes below directory, has only lines for attested paths.
+func (p AttestedPaths) CheckAttributeFile(directory, relative string) error {
+	directory, err := resolveDirectory(directory)
+	if err != nil {
+		return err
+	}
+	entries, err := readAttributeFile(filepath.Join(directory, filepath.FromSlash(relative)))
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		if !p[norm.NFC.String(strings.TrimSuffix(relative, AttributeFileName)+strings.TrimPrefix(name, rootEntryName))] {
+			return fmt.Errorf("it has a line for %q, which is not attested", name)
+		}
+	}
+	return err
 }

@@ -66,11 +66,11 @@ func (t *Tree) AddManifest(manifest *Manifest) (matched map[string][]*Entry) {
 	return matched
 }
 
-// ListUnmatchedPaths returns the local path of everything but a directory that no added manifest lists.
+// ListUnmatchedPaths returns the relative path, with slashes, of everything but a directory that no added manifest lists.
 func (t *Tree) ListUnmatchedPaths() (paths []string) {
 	for _, relative := range slices.Concat(slices.Sorted(maps.Keys(t.files)), t.specialPaths) {
 		if t.entries[relative] == nil {
-			paths = append(paths, t.getLocalPath(relative))
+			paths = append(paths, relative)
 		}
 	}
 	return paths

@@ -60,3 +60,23 @@ func TestAttestOmitsADocumentThatIsDeletedAfterTheListing(t *testing.T) {
 		t.Errorf("the attestation is %q, expected only box/retained", attestation)
 	}
 }
+
+func TestCheckAttestationAcceptsOnlyTheAttributesOfAttestedDocuments(t *testing.T) {
+	t.Parallel()
+	cluster := startCollectionCluster(t)
+	for name, contents := range map[string]string{"box/a/page": "text", "box/b/page": "text", "box/empty/": ""} {
+		testassert.RequireValue(harness.PutText(t.Context(), cluster.Client, name, contents, client.PutOptions{ContentType: "text/plain"}))
+	}
+	directory, attestationPath := t.TempDir(), filepath.Join(t.TempDir(), "box.jsonl")
+	cluster.RunCommand("attest", "box", "--out", attestationPath).ExpectExitCode(0)
+	cluster.RunCommand("export", "box", directory).ExpectExitCode(0)
+	fingerprint := harness.RunReportCommand[struct{ Archive string }](t, cluster, 0, "whoami").Archive
+	arguments := []string{"check-attestation", attestationPath, "--archive", fingerprint, "--against", directory}
+	harness.ExpectOutputText(t, harness.RunPlainCommand(t, 0, arguments...).Stderr, filetree.AttributeFileName, "not signed")
+
+	harness.WriteFileTree(t, directory, testcluster.Documents{
+		"a/" + filetree.AttributeFileName: []byte("never deposited"), "b/" + filetree.AttributeFileName: []byte(`{"name":"other","content_type":"text/plain"}`),
+	})
+	testassert.RequireNoError(t, os.Symlink(filepath.Join(directory, filetree.AttributeFileName), filepath.Join(directory, "empty", filetree.AttributeFileName)))
+	harness.ExpectOutputText(t, harness.RunPlainCommand(t, 1, arguments...).Stderr, `"other"`, "3 files there are not attested")
+}
