@@ -87,6 +87,10 @@ func (k *CopyChecker) recordLinkError(err error) {
 // if the holder has decrypted the start of the copy, if enough holders of its shards have done so with theirs,
 // or if the document was replaced, deleted or repeatedly handed off meanwhile. That applies to each chunk of a large document too.
 func (k *CopyChecker) CheckRecords(records []*Record) {
+	records = slices.DeleteFunc(slices.Clone(records), func(record *Record) bool { return record.hasMalformedAttributes })
+	if len(records) == 0 {
+		return
+	}
 	for _, record := range records {
 		record.Damage, record.CopyDamage = cmp.Or(record.Damage, record.CopyDamage), CodeOK
 		if record.rangeErr != nil { // The chunks are checked again.

@@ -34,3 +34,21 @@ func TestMalformedNameOfACollectionFailsNoListing(t *testing.T) {
 		t.Errorf("the listings have %d warnings, expected 6", warningCount)
 	}
 }
+
+func TestMalformedAttributesAreTheDamageOfOneDocument(t *testing.T) {
+	c := &Client{keys: testassert.RequireValue(sealing.NewKeychain(make([]byte, sealing.KeySize), &sealing.Collections{})), groupCount: 1}
+	keys, id := c.keys.GetArchiveKeys(), c.GetObjectID("bucket/a")
+	attributes := testassert.RequireValue(keys.SealAttributes(id, &Attributes{Size: 1}))
+	attributes[len(attributes)-1]++
+	sealed := &protocol.Record{Label: protocol.Label{Object: id}, Name: keys.SealName("bucket/a"), Attributes: attributes, IsDecodable: true}
+	record, isListed, err := c.newScan(ListOptions{Prefix: "bucket/"}, false).openListedRecord(sealed)
+	if !isListed || err != nil {
+		t.Fatalf("the record is listed: %t, with error %v, expected a damaged document", isListed, err)
+	}
+	// The client has no session, so this also shows that no intact copy or stripe can clear the damage.
+	c.NewCopyChecker(t.Context()).CheckRecords([]*Record{&record})
+	if record.Name != "bucket/a" || record.Damage != CodeCorrupt {
+		t.Errorf("%q has the damage %s, expected bucket/a and %s", record.Name, record.Damage, CodeCorrupt)
+	}
+	testassert.RequireErrorText(t, record.CheckDamage(), "attributes")
+}

@@ -398,6 +398,6 @@ func (s *scan) openListedRecord(sealed *protocol.Record) (record Record, isListe
 		}
 		return Record{}, false, nil
 	}
-	record, err = s.client.openRecord(name, sealed)
+	record, err = s.client.describeRecord(name, sealed)
 	return record, err == nil, err
 }

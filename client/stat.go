@@ -94,7 +94,18 @@ func (c *Client) statTarget(ctx context.Context, object target) (Record, error) 
 	if len(record.Attributes) == 0 {
 		return Record{}, protocol.NewError(CodeUnrecovered, "group %d was rebuilt and has not restored the attributes", object.group)
 	}
-	return c.openRecord(object.name, record)
+	return c.describeRecord(object.name, record)
+}
+
+// describeRecord is openRecord for a report, in which malformed attributes are the Damage of their document.
+// The object ID follows from name and the same keys, so a wrong key cannot be their cause.
+func (c *Client) describeRecord(name string, record *protocol.Record) (Record, error) {
+	opened, err := c.openRecord(name, record)
+	if GetCode(err) != CodeCorrupt || len(record.Attributes) == 0 {
+		return opened, err
+	}
+	opened.Damage, opened.CopyDamage, opened.hasMalformedAttributes, opened.ModifiedAt = CodeCorrupt, CodeOK, true, opened.HeldSince
+	return opened, nil
 }
 
 // openRecord decrypts the attributes of a record whose name is known.

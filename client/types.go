@@ -52,8 +52,10 @@ type Record struct {
 	// UnreadableRanges is empty unless Damage concerns only some chunks of a large document. Holder is that of its manifest.
 	UnreadableRanges []ByteRange
 
-	rangeErr    error // Has the cause of UnreadableRanges.
-	isDecodable bool  // The group knows of enough shards. Their holders have not been asked.
+	rangeErr error // Has the cause of UnreadableRanges.
+	// hasMalformedAttributes makes Damage final: every copy and stripe has the same attributes.
+	hasMalformedAttributes bool
+	isDecodable            bool // The group knows of enough shards. Their holders have not been asked.
 	// mayBecomeDecodable is that of protocol.ObjectStripes, if a CopyChecker has asked.
 	mayBecomeDecodable bool
 }
@@ -72,6 +74,9 @@ func (r Record) CheckDamage() error { return wrapError("check", r.Name, r.descri
 func (r Record) describeDamage() error {
 	if r.rangeErr != nil {
 		return r.rangeErr
+	}
+	if r.hasMalformedAttributes {
+		return protocol.NewError(r.Damage, "the attributes of the document are malformed: store it again, or remove it")
 	}
 	var format string
 	switch r.Damage {
