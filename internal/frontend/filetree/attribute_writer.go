@@ -136,6 +136,7 @@ func (j *exporter) updateAttributeFile(directory string, changes []attributeChan
 	previous := entries.encodeFile()
 	var keptNames []string
 	for _, change := range changes {
+		j.adoptLine(entries, directory, change.Entry.Name)
 		switch entry := change.Entry; {
 		case change.KeepsEdits && !entries[entry.Name].isContainedIn(client.Attributes{ContentType: entry.ContentType, Metadata: entry.Metadata}):
 			keptNames = append(keptNames, entry.Name)

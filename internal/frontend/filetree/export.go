@@ -55,6 +55,7 @@ type exporter struct {
 	temporaryNamedDocuments sync.Map
 	leftoverRemovals        sync.Map // A *sync.Once for each directory below root.
 	partialDirectories      sync.Map // The directories below root in which removeLeftovers has seen a partialFile.
+	claimedSpellings        sync.Map // The results of findSpelling that differ from the names of their documents.
 	unansweredGroups        sync.Map // The groups that failed a lookup of isKnownAbsent.
 
 	attributes               attributeChanges
@@ -159,8 +160,9 @@ func (j *exporter) checkSkipped(ctx context.Context, records []*client.Record) {
 
 // exportDocument queues the read of a document or records its outcome, unless its file is up to date.
 func (j *exporter) exportDocument(ctx context.Context, record client.Record) (isUpToDate bool) {
-	path, isDirectory, err := getLocalPath(record.Name[len(j.Prefix):], record.Size)
-	if err == nil && hasAttributeFileName(path) {
+	relative, spellingErr := j.findSpelling(ctx, record.Name[len(j.Prefix):])
+	path, isDirectory, err := getLocalPath(relative, record.Size)
+	if err = cmp.Or(err, spellingErr); err == nil && hasAttributeFileName(path) {
 		if bag, _ := j.findEnclosingBag(filepath.Dir(path)); bag == "" {
 			err = errors.New("the name is that of the file with the directory's content types and metadata: read it with 'custody get', or export the whole bag that has it")
 		}

@@ -211,3 +211,28 @@ func TestDepositorStoresNoSecondSpellingOfAName(t *testing.T) {
 	cluster.RunCommand("import", directory, "reports/box", "--profile", depositor.Path).ExpectExitCode(0)
 	harness.ExpectListedNames(t, cluster.OpenClient(reader.Path, client.Options{}), client.ListOptions{Prefix: "reports/"}, "reports/box/"+composed+"/menu")
 }
+
+func TestExportWritesNoSecondFileBesideAnotherSpelling(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	const composedPath = "K\u00f6hler/caf\u00e9"
+	decomposedPath, files := norm.NFD.String(composedPath), testcluster.Documents{composedPath: []byte("first")}
+	cluster.PutDocuments(testcluster.Documents{"b/" + composedPath: []byte("first")})
+	directory := writeNormalizedTree(t, norm.NFD, files)
+	harness.ExpectTreeSummary(t, cluster.RunCommand("export", "b", directory, "--json"), 0, harness.TreeSummary{UnchangedCount: 1})
+
+	cluster.PutDocuments(testcluster.Documents{"b/" + composedPath: []byte("second")})
+	harness.ExpectTreeSummary(t, cluster.RunCommand("export", "b", directory, "--json"), 1, harness.TreeSummary{ConflictCount: 1})
+	cluster.RunCommand("export", "b", directory, "--overwrite").ExpectExitCode(0)
+	harness.ExpectFileTree(t, directory, testcluster.Documents{decomposedPath: []byte("second")})
+
+	// The line of the attribute file has not been converted, and has an edit.
+	attributePath := filepath.Join(directory, filepath.Dir(decomposedPath), filetree.AttributeFileName)
+	testassert.RequireNoError(t, os.WriteFile(attributePath, []byte(`{"name":"caf\u00e9","content_type":"text/edited"}`), 0o600))
+	harness.ExpectOutputText(t, cluster.RunCommand("export", "b", directory).ExpectExitCode(1).Stderr, "other values than the archive")
+
+	// Two documents are two files.
+	cluster.PutDocuments(testcluster.Documents{"b/" + decomposedPath: []byte("twin")})
+	cluster.RunCommand("export", "b", directory, "--overwrite").ExpectExitCode(0)
+	harness.ExpectFileTree(t, directory, testcluster.Documents{composedPath: []byte("second"), decomposedPath: []byte("twin")})
+}
