@@ -122,7 +122,11 @@ func (c *Client) resolveStore(ctx context.Context, token *Token) (info Info, isA
 // findKey asks the group for the write that applied the key of token.
 func (c *Client) findKey(ctx context.Context, token *Token, since *protocol.Position) (info Info, isApplied bool, err error) {
 	object := c.resolveName(token.name)
-	item := protocol.StoreItem{Object: object.id, Name: c.keys.SelectByName(object.name).SealName(object.name), Key: token.deriveKey(object.id, storeDomain)}
+	keys := c.keys.SelectByName(object.name)
+	item := protocol.StoreItem{Object: object.id, Name: keys.SealName(object.name), Key: token.deriveKey(object.id, storeDomain)}
+	if item.Attributes, err = keys.SealAttributes(object.id, &Attributes{}); err != nil { // A collection checks their key generation before the precondition.
+		return Info{}, false, operation.NewUnknownOutcomeError(err)
+	}
 	results, cancel := make(chan writeResult, 1), func() {}
 	c.session.RunEvent(func() {
 		cancel = c.operations.FindKey(item, since, func(version Version, err error) { results <- writeResult{version: version, err: err} })

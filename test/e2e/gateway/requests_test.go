@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"custody/internal/protocol"
 	"custody/test/breakpoint"
 	"custody/test/e2e/harness"
 	"custody/test/testassert"
@@ -103,6 +104,19 @@ func TestGatewayAppliesARetriedWriteOnce(t *testing.T) {
 	gateway = harness.StartGateway(t, cluster.GetClientProfilePath())
 	sendWrites()
 	gateway.SendRequest(http.MethodGet, "/bucket/key", "").ExpectBody(t, "latest")
+}
+
+func TestGatewayAppliesTheRetryOfAnUnappliedWriteInACollection(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	harness.CreateCollection(t, cluster, "letters")
+	for _, role := range []protocol.Role{protocol.RoleWriter, protocol.RoleDepositor} {
+		gateway, path := harness.StartGateway(t, harness.InviteToCollections(t, cluster, role, "letters").Path), fmt.Sprint("/letters/", role)
+		for range 2 { // The second retry follows an applied attempt.
+			gateway.RepeatRequest(http.MethodPut, path, "hello", "Amz-Sdk-Invocation-Id: write", "Amz-Sdk-Request: attempt=2").ExpectResult(t, http.StatusOK, "")
+		}
+		gateway.RepeatRequest(http.MethodPost, path+"?uploadId=absent", helloCompletion).ExpectResult(t, http.StatusNotFound, "NoSuchUpload")
+	}
 }
 
 func TestGatewayDistinguishesRefusalFromUnknownOutcome(t *testing.T) {
