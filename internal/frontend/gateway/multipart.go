@@ -42,6 +42,9 @@ func (b *backend) UploadPart(ctx context.Context, _, _ string, id gofakes3.Uploa
 	if current.sourceName == current.getName() {
 		upload.RecordReplacedVersion(current.sourceVersion)
 	} else if current.sourceName != "" {
+		if !upload.PinSourceVersion(current.sourceName, current.sourceVersion) && !current.isConditionalRead() {
+			return "", gofakes3.ErrorMessage(gofakes3.ErrPreconditionFailed, "the source was replaced after an earlier part was copied from it: start the copy again")
+		}
 		upload.HasForeignPart.Store(true)
 	}
 	// gofakes3 ends body after size bytes. Reading the rest of the request verifies its trailer.

@@ -508,3 +508,23 @@ func TestS3fsKeepsTheVersionThatItFirstReadsFromANewGateway(t *testing.T) {
 	gateway.StoreObject(t, "/bucket/key", "other")
 	gateway.RepeatRequest(http.MethodPut, partPath, "", s3fsUserAgent, source).ExpectResult(t, http.StatusPreconditionFailed, "PreconditionFailed")
 }
+
+func TestMultipartCopyJoinsNoVersionsOfItsSource(t *testing.T) {
+	t.Parallel()
+	_, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	copyPart := func(uploadPath string, number int, headers ...string) harness.S3Response {
+		headers = append(headers, "X-Amz-Copy-Source: /bucket/source", fmt.Sprintf("X-Amz-Copy-Source-Range: bytes=%d-%[1]d", number))
+		return gateway.RepeatRequest(http.MethodPut, fmt.Sprint(uploadPath, "&partNumber=", number), "", headers...)
+	}
+	gateway.StoreObject(t, "/bucket/source", "older")
+	gateway.RepeatRequest(http.MethodHead, "/bucket/source", "", rcloneUserAgent).ExpectResult(t, http.StatusOK, "")
+	uploadPath := gateway.CreateUpload("/bucket/copy")
+	copyPart(uploadPath, 1).ExpectResult(t, http.StatusOK, "")
+	copyPart(gateway.CreateUpload("/bucket/copy"), 1, rcloneUserAgent).ExpectResult(t, http.StatusOK, "")
+
+	gateway.StoreObject(t, "/bucket/source", "hello")
+	copyPart(uploadPath, 2).ExpectResult(t, http.StatusPreconditionFailed, "PreconditionFailed")
+	copyPart(uploadPath, 2, "X-Amz-Copy-Source-If-Match: "+helloETag).ExpectResult(t, http.StatusOK, "")
+	// rclone has taken the size and the metadata of the copy from the older version.
+	copyPart(gateway.CreateUpload("/bucket/copy"), 1, rcloneUserAgent).ExpectResult(t, http.StatusPreconditionFailed, "PreconditionFailed")
+}

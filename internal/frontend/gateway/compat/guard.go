@@ -92,7 +92,7 @@ func (g *Guard) OpenReader(ctx context.Context, request *Request, name string, o
 
 // CheckPartSource precedes an UploadPartCopy from reader.
 func (g *Guard) CheckPartSource(request *Request, reader *client.Reader) error {
-	if request.caller.isS3fs() && g.descriptions.isUnexpected(request, reader) {
+	if caller := request.caller; (caller.isS3fs() || caller.isRclone()) && !g.descriptions.matchesDescription(caller, &reader.Info) {
 		return gofakes3.ErrorMessage(gofakes3.ErrPreconditionFailed, "the source was replaced after this client looked it up: open it again")
 	}
 	return nil

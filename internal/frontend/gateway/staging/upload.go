@@ -45,7 +45,8 @@ type Upload struct {
 	expiry                     *time.Timer
 	fileSize                   int64
 	replacedVersion            client.Version
-	parts                      map[int]Part // By part number; nil once the upload is removed.
+	sourceVersions             map[string]client.Version // By name, the version from which the first part of that source was copied.
+	parts                      map[int]Part              // By part number; nil once the upload is removed.
 }
 
 // Part is an immutable staged part.
@@ -191,6 +192,17 @@ func (u *Upload) RecordReplacedVersion(version client.Version) {
 	u.area.mutex.Lock()
 	defer u.area.mutex.Unlock()
 	u.replacedVersion = min(cmp.Or(u.replacedVersion, version), version)
+}
+
+// PinSourceVersion reports whether every part of the source name, including the one that is about to be copied, is from version.
+func (u *Upload) PinSourceVersion(name string, version client.Version) (isPinnedVersion bool) {
+	u.area.mutex.Lock()
+	defer u.area.mutex.Unlock()
+	if u.sourceVersions == nil {
+		u.sourceVersions = map[string]client.Version{}
+	}
+	u.sourceVersions[name] = cmp.Or(u.sourceVersions[name], version)
+	return u.sourceVersions[name] == version
 }
 
 // GetReplacedVersion returns the oldest version that RecordReplacedVersion has received, or zero.
