@@ -111,7 +111,7 @@ func (c *Client) sealAmbiguousName(object target) protocol.SealedName {
 	return c.keys.SelectByID(object.id).SealName(object.name)
 }
 
-// compareDeposit is compareExisting for a profile that cannot read. The record shows that the contents are equal, and the holder that it has the copy.
+// compareDeposit is compareExisting for a profile that cannot read. The record shows that the contents are equal, and the holder or the leader that it is readable.
 func (w *write) compareDeposit(ctx context.Context) {
 	c, object := w.client, w.client.resolveName(w.info.Name)
 	sealed, err := c.fetchRecord(ctx, object)
@@ -119,12 +119,11 @@ func (w *write) compareDeposit(ctx context.Context) {
 		w.err = classifyError(GetCode(err), err, "the document exists, and cannot be compared")
 		return
 	}
-	if !bytes.Equal(protocol.GetDepositTag(sealed.Attributes), c.keys.SelectByID(object.id).ComputeDepositTag(object.id, &w.info.Attributes)) {
+	if !c.keys.SelectByID(object.id).MatchDepositTag(object.id, w.info.Attributes, protocol.GetDepositTag(sealed.Attributes)) {
 		return
 	}
 	record := Record{Info: w.info, Group: object.group, Holder: sealed.GetHolder(), TransferID: sealed.Label.Transfer, Damage: sealed.Damage}
-	record.Version = sealed.Label.Version
-	record.Link, _ = protocol.CutManifestLink(sealed.Attributes)
+	record.Version, record.isDecodable = sealed.Label.Version, sealed.IsDecodable
 	record.Link, _ = protocol.CutManifestLink(sealed.Attributes)
 	c.newRecordChecker(ctx, &record).CheckRecords([]*Record{&record})
 	w.info, w.err = record.Info, nil

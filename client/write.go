@@ -111,7 +111,8 @@ func (w *write) compareExisting(ctx context.Context) {
 	reader, err := w.client.Get(ctx, w.info.Name, GetOptions{})
 	if err == nil {
 		defer reader.Close()
-		if reader.Fingerprint != w.info.Fingerprint || reader.ContentType != w.info.ContentType || !maps.Equal(reader.Metadata, w.info.Metadata) {
+		if reader.Fingerprint != w.info.Fingerprint || reader.ContentType != w.info.ContentType || !maps.Equal(reader.Metadata, w.info.Metadata) ||
+			reader.IsOfOtherBag(w.info.BagDigest) {
 			return
 		}
 		_, err = reader.WriteTo(io.Discard)

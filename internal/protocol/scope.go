@@ -134,8 +134,8 @@ func authorizeScope(caller Caller, message Message) *Error {
 		visitObjects(request.Copies, getCopyObject, checkShard)
 	case *ListRecords, *GatherRecords, *GetEvents: // Their replies have only the scope.
 		checkRead()
-	case *GetStripes:
-		checkRead(request.Object)
+	case *GetStripes: // RestrictReply leaves a depositor no shard.
+		checkObject(request.Object)
 	case *ReadRequest:
 		checkRead(request.Object)
 	case *ReadBatchRequest:
@@ -163,7 +163,10 @@ func RestrictReply(caller Caller, reply Message, groupCount int) {
 	if scope == "" {
 		return
 	}
-	hideMembers := func(stripes []StripeLayout) {
+	hideMembers := func(stripes []StripeLayout) []StripeLayout {
+		if caller.IsWriteOnly() {
+			return nil
+		}
 		for _, stripe := range stripes {
 			for index := range stripe.Shards {
 				if label := &stripe.Shards[index].Label; !label.Object.IsParity() && !scope.HasObject(label.Object) {
@@ -171,12 +174,14 @@ func RestrictReply(caller Caller, reply Message, groupCount int) {
 				}
 			}
 		}
+		return stripes
 	}
 	switch reply := reply.(type) {
 	case *Location:
-		hideMembers(reply.StripeHints)
+		reply.StripeHints = hideMembers(reply.StripeHints)
 	case *ObjectStripes:
-		hideMembers(reply.Stripes)
+		reply.Stripes = hideMembers(reply.Stripes)
+		RestrictReply(caller, &reply.Record, groupCount)
 	case *EventPage:
 		reply.Events = slices.DeleteFunc(reply.Events, func(event Event) bool { return !scope.HasObject(event.Object) })
 	case *Record:

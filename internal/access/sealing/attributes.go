@@ -1,6 +1,7 @@
 package sealing
 
 import (
+	"bytes"
 	"crypto/md5"
 	"encoding/binary"
 	"encoding/hex"
@@ -32,6 +33,8 @@ type Attributes struct {
 	KeyGeneration KeyGeneration
 	// HasEvidence means that a trailer with a signature follows the body, so that no holder can strip it unnoticed. It does not mean that the signature is valid.
 	HasEvidence bool
+	// BagDigest identifies the BagIt bag whose bagit.txt this is, so that the store of that name decides between two bags. It is otherwise empty.
+	BagDigest string
 }
 
 // The range of ModifiedAt is that of RFC 3339. Any other stored time reads as the nearest limit, so that it breaks no listing.
@@ -46,6 +49,11 @@ func (a *Attributes) GetETag() string {
 		return a.CustomETag
 	}
 	return hex.EncodeToString(a.MD5[:])
+}
+
+// IsOfOtherBag is false if the document or the caller has no BagDigest.
+func (a *Attributes) IsOfOtherBag(bagDigest string) bool {
+	return a.BagDigest != "" && bagDigest != "" && a.BagDigest != bagDigest
 }
 
 // SealAttributes encrypts attributes and binds them to an object. It refuses a result above MaxAttributesSize.
@@ -72,13 +80,35 @@ func (k *Keys) sealAttributes(id protocol.ObjectID, attributes *Attributes) ([]b
 	return slices.Concat(prefix, ciphertext), nil
 }
 
-// ComputeDepositTag covers the contents, the content type and the metadata. A depositor gets only this part of a record's
-// attributes, so it can recognize a document that it has stored before, and learns nothing about any other.
+// ModificationTimeKey is the metadata key under which import and rclone store the modification time of a file.
+const ModificationTimeKey = "mtime"
+
+// ComputeDepositTag covers the contents, the content type, BagDigest, and the metadata without ModificationTimeKey. A depositor gets only
+// this part of a record's attributes, so it can recognize a document that it has stored before, and learns nothing about any other.
 func (k *Keys) ComputeDepositTag(id protocol.ObjectID, attributes *Attributes) []byte {
+	metadata := maps.Clone(attributes.Metadata)
+	delete(metadata, ModificationTimeKey)
+	return k.hashDeposit(id, attributes, metadata, attributes.BagDigest)
+}
+
+// MatchDepositTag reports whether tag is that of a document with attributes. That document may lack a BagDigest,
+// and the tags of release ba9d0474 also cover ModificationTimeKey.
+func (k *Keys) MatchDepositTag(id protocol.ObjectID, attributes Attributes, tag []byte) bool {
+	if bytes.Equal(tag, k.ComputeDepositTag(id, &attributes)) {
+		return true
+	}
+	attributes.BagDigest = ""
+	return bytes.Equal(tag, k.ComputeDepositTag(id, &attributes)) || bytes.Equal(tag, k.hashDeposit(id, &attributes, attributes.Metadata, ""))
+}
+
+func (k *Keys) hashDeposit(id protocol.ObjectID, attributes *Attributes, metadata map[string]string, bagDigest string) []byte {
 	mac := k.identifierHashes.acquireHash()
 	defer k.identifierHashes.releaseHash(mac)
 	// No name begins with this byte, which is not UTF-8.
-	mac.Write(appendMap(appendField(slices.Concat([]byte{0xff}, id[:], attributes.Fingerprint[:]), tagContentType, "", attributes.ContentType), tagMetadata, attributes.Metadata))
+	mac.Write(appendMap(appendField(slices.Concat([]byte{0xff}, id[:], attributes.Fingerprint[:]), tagContentType, "", attributes.ContentType), tagMetadata, metadata))
+	if bagDigest != "" {
+		mac.Write(appendField(nil, tagBagDigest, "", bagDigest))
+	}
 	return mac.Sum(nil)[:protocol.DepositTagSize]
 }
 
@@ -122,6 +152,7 @@ const (
 	tagMetadata
 	tagChecksum
 	tagEvidence
+	tagBagDigest
 )
 
 func encodeAttributes(a *Attributes) []byte {
@@ -133,6 +164,9 @@ func encodeAttributes(a *Attributes) []byte {
 	}
 	if a.ContentType != "" {
 		encoded = appendField(encoded, tagContentType, "", a.ContentType)
+	}
+	if a.BagDigest != "" {
+		encoded = appendField(encoded, tagBagDigest, "", a.BagDigest)
 	}
 	if a.HasEvidence {
 		encoded = appendField(encoded, tagEvidence, "", "")
@@ -174,6 +208,8 @@ func decodeAttributes(encoded []byte) (Attributes, error) {
 			a.Checksums = addEntry(a.Checksums, key, value)
 		case tagEvidence:
 			a.HasEvidence = true
+		case tagBagDigest:
+			a.BagDigest = value
 		}
 	}
 	if decoder.isTruncated || size > protocol.MaxLargeDocumentSize {

@@ -291,7 +291,7 @@ func (j *importer) decideStore(ctx context.Context, item importItem, record *cli
 		return true
 	}
 	// A repair keeps the attributes of the record, which may be newer than those of the tree.
-	isEqual := hasEqualContents && (j.RepairOnly || item.Attributes.isContainedIn(record.Attributes))
+	isEqual := hasEqualContents && (j.RepairOnly || j.hasAttributes(item, record))
 	switch {
 	case record.Damage == client.CodeOK && isEqual:
 		j.recordUnchanged(record)
@@ -306,11 +306,15 @@ func (j *importer) decideStore(ctx context.Context, item importItem, record *cli
 		j.recordFailure(ctx, OutcomeUnreadable, item,
 			fmt.Errorf("%w, so the document was deleted or lost: remove the deleted ones with 'custody rm', and then pass --force", record.CheckDamage()))
 	case !isEqual && !j.Overwrite:
-		j.recordConflict(ctx, item, hasEqualContents)
+		j.recordConflict(ctx, item, record, hasEqualContents)
 	default:
 		return true
 	}
 	return false
+}
+
+func (j *importer) hasAttributes(item importItem, record *client.Record) bool {
+	return item.Attributes.isContainedIn(record.Attributes) && !j.isOfOtherBag(item, record)
 }
 
 // queueStore gives the document the attributes of the one that it replaces, and then those of the tree. fileMetadata comes from the file itself.
@@ -327,6 +331,7 @@ func (j *importer) queueStore(ctx context.Context, item importItem, record *clie
 		}
 		if !isRepair || !j.RepairOnly {
 			item.Attributes.copyToAttributes(attributes)
+			attributes.BagDigest = j.getBagDigest(item)
 		}
 		return checkSource()
 	}
@@ -342,7 +347,7 @@ func (j *importer) queueStore(ctx context.Context, item importItem, record *clie
 func inheritAttributes(target *client.Attributes, replaced *client.Record, isForced bool) (isRepair bool) {
 	inherited := newAttributeEntry(replaced.Attributes)
 	if target.Fingerprint == replaced.Fingerprint {
-		target.CustomETag, target.Checksums = replaced.CustomETag, replaced.Checksums
+		target.CustomETag, target.Checksums, target.BagDigest = replaced.CustomETag, replaced.Checksums, replaced.BagDigest
 		isRepair = replaced.Damage != client.CodeOK && !isForced
 	}
 	if !isRepair {
@@ -390,8 +395,8 @@ func (j *importer) compareWithConcurrentStore(ctx context.Context, item importIt
 	switch {
 	case err != nil:
 		j.recordFailure(ctx, OutcomeFailed, item, err)
-	case !hasEqualContents || !item.Attributes.isContainedIn(record.Attributes):
-		j.recordConflict(ctx, item, hasEqualContents)
+	case !hasEqualContents || !j.hasAttributes(item, &record):
+		j.recordConflict(ctx, item, &record, hasEqualContents)
 	case record.Damage != client.CodeOK:
 		j.recordFailure(ctx, OutcomeUnreadable, item, record.CheckDamage())
 	default:
@@ -407,9 +412,11 @@ func (j *importer) recordUnchanged(record *client.Record) {
 	}
 }
 
-func (j *importer) recordConflict(ctx context.Context, item importItem, hasEqualContents bool) {
+func (j *importer) recordConflict(ctx context.Context, item importItem, record *client.Record, hasEqualContents bool) {
 	difference, advice := "other contents", "choose another prefix, or as a writer pass --overwrite to replace its only copy"
-	if hasEqualContents {
+	if j.isOfOtherBag(item, record) {
+		difference = "the manifests of another bag"
+	} else if hasEqualContents {
 		difference = "another content type or other metadata than " + AttributeFileName + " lists"
 		if j.Metadata != nil {
 			difference = "another content type or other metadata than the tree and " + j.Metadata.path + " list"

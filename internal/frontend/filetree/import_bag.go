@@ -169,8 +169,40 @@ func (j *importer) selectRemainingItem(item importItem) bool {
 	return !bag.isRefused
 }
 
-// importTagFiles refuses each bag whose prefix has another one. It first compares the tag files that have documents,
-// which stores nothing new, and then stores the others, so that an interrupted import leaves no payload without its manifests.
+// tagPhase orders the tag files of a bag. Each phase begins only if the previous ones have succeeded.
+type tagPhase uint8
+
+const (
+	phaseComparison  tagPhase = iota // The tag files that have documents, so nothing new is stored.
+	phaseDeclaration                 // bagit.txt is the only name that all bags have, so its store decides between concurrent imports.
+	phaseOtherTags                   // An interrupted import then leaves no payload without its manifests.
+	tagPhaseCount
+)
+
+func (b *importedBag) getTagPhase(item importItem) tagPhase {
+	switch {
+	case b.storedPaths[norm.NFC.String(item.Path)]:
+		return phaseComparison
+	case item.Path == b.path+fixity.DeclarationName:
+		return phaseDeclaration
+	}
+	return phaseOtherTags
+}
+
+// getBagDigest returns the BagDigest of the document of item.
+func (j *importer) getBagDigest(item importItem) string {
+	if bag, relative := j.bags.findBag(item.Path); relative == fixity.DeclarationName && bag.tree != nil {
+		return bag.tree.ComputeBagDigest()
+	}
+	return ""
+}
+
+// isOfOtherBag reports whether record is the bagit.txt of another bag than that of item, whose manifests may not be stored yet.
+func (j *importer) isOfOtherBag(item importItem, record *client.Record) bool {
+	return j.checksBags() && record.IsOfOtherBag(j.getBagDigest(item))
+}
+
+// importTagFiles refuses each bag whose prefix has another one, and stores the tag files of the others.
 func (j *importer) importTagFiles(ctx context.Context) {
 	if len(j.bags) == 0 || !j.checksBags() {
 		return
@@ -181,11 +213,11 @@ func (j *importer) importTagFiles(ctx context.Context) {
 		j.inspectBagPrefixes(ctx, j.listBagDocuments)
 	}
 	defer j.detectConcurrentBags(ctx)
-	for _, isStored := range []bool{true, false} {
+	for phase := range tagPhaseCount {
 		itemsByGroup := map[client.GroupID][]importItem{}
 		for _, bag := range j.bags {
 			for _, item := range bag.tagItems {
-				if !bag.isRefused && bag.storedPaths[norm.NFC.String(item.Path)] == isStored {
+				if !bag.isRefused && bag.getTagPhase(item) == phase {
 					group := j.archive.GetGroup(item.Name)
 					itemsByGroup[group], bag.processedPaths[item.Path] = append(itemsByGroup[group], item), true
 				}
@@ -203,8 +235,8 @@ func (j *importer) importTagFiles(ctx context.Context) {
 	}
 }
 
-// detectConcurrentBags refuses each bag whose prefix has gained a manifest of another one. Two bags need not
-// share a name whose precondition could decide between them, so it follows the tag files, and again the payload.
+// detectConcurrentBags refuses each bag whose prefix has gained a manifest of another one, from a client that
+// has not stored bagit.txt first, such as an S3 tool. It follows the tag files, and again the payload.
 func (j *importer) detectConcurrentBags(ctx context.Context) {
 	if len(j.bags) > 0 && j.checksBags() {
 		j.inspectBagPrefixes(ctx, j.probeTagDocuments)

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"custody/client"
+	"custody/internal/access/sealing"
 )
 
 // modificationTimeKey is the metadata key under which rclone, too, stores a file's modification time, in Unix seconds.
 // Attributes.ModifiedAt stays the time of the store, because S3's conditions on dates need it to grow with each version.
-const modificationTimeKey = "mtime"
+const modificationTimeKey = sealing.ModificationTimeKey
 
 var (
 	decimalSecondsPattern = regexp.MustCompile(`^[-+]?\d{1,18}(\.\d*)?$`)

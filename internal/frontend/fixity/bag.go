@@ -1,6 +1,8 @@
 package fixity
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"os"
@@ -58,6 +60,19 @@ func (t *Tree) IsInvalidatedBy(relative string) bool {
 		}
 	}
 	return true
+}
+
+// ComputeBagDigest covers the entries of the added manifests, so two bags whose files may be mixed have the same result.
+func (t *Tree) ComputeBagDigest() string {
+	var lines []string
+	for relative, entries := range t.entries {
+		for _, entry := range entries {
+			lines = append(lines, fmt.Sprintf("%d %x %q", entry.Algorithm, entry.Digest, norm.NFC.String(relative)))
+		}
+	}
+	slices.Sort(lines)
+	digest := sha256.Sum256([]byte(strings.Join(lines, "\n")))
+	return hex.EncodeToString(digest[:16])
 }
 
 func isManifestName(relative string) bool {

@@ -1,9 +1,9 @@
 package access
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,37 +14,40 @@ import (
 	"custody/test/testcluster"
 )
 
-// depositLetter imports one file as the depositor of a collection. repeatImport returns an error if a repetition fails with the expected message.
-func depositLetter(t *testing.T, cluster *testcluster.Cluster) (path string, repeatImport func(expectedMessage string) error) {
+// depositLetter imports one file as the depositor of a collection, and returns the arguments of that command.
+func depositLetter(t *testing.T, cluster *testcluster.Cluster) (path string, arguments []string) {
 	harness.CreateCollection(t, cluster, "letters")
 	path = filepath.Join(t.TempDir(), "a")
 	testassert.RequireNoError(t, os.WriteFile(path, []byte("contents"), 0o600))
-	arguments := []string{"import", filepath.Dir(path), "letters", "--profile", harness.InviteToCollections(t, cluster, protocol.RoleDepositor, "letters").Path}
+	arguments = []string{"import", filepath.Dir(path), "letters", "--profile", harness.InviteToCollections(t, cluster, protocol.RoleDepositor, "letters").Path}
 	cluster.RunCommand(arguments...).ExpectExitCode(0)
 	cluster.RunCommand(arguments...).ExpectExitCode(0)
-	return path, func(expectedMessage string) error {
-		output := cluster.RunCommand(arguments...)
-		if output.ExitCode == 0 {
-			return nil
-		}
-		harness.ExpectOutputText(t, output.Stderr, expectedMessage)
-		return fmt.Errorf("the repeated import exits with %d: %s", output.ExitCode, output.Stderr)
-	}
+	return path, arguments
 }
 
-func TestKnownIssueDepositorCannotRepeatAnImportWithOtherTimes(t *testing.T) {
+func TestDepositorRepeatsAnImportWithOtherTimes(t *testing.T) {
 	t.Parallel()
-	path, repeatImport := depositLetter(t, startCollectionCluster(t))
+	cluster := startCollectionCluster(t)
+	path, arguments := depositLetter(t, cluster)
 	testassert.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Unix(1_700_000_000, 0)))
-	testassert.ExpectKnownIssue(t, repeatImport("another name"))
+	cluster.RunCommand(arguments...).ExpectExitCode(0)
+	testassert.RequireNoError(t, os.WriteFile(path, []byte("CONTENTS"), 0o600))
+	harness.ExpectOutputText(t, cluster.RunCommand(arguments...).ExpectExitCode(1).Stderr, "another name")
 }
 
-func TestKnownIssueDepositorCannotRepeatAnImportBesideAnAbsentHolder(t *testing.T) {
+func TestDepositorRepeatsAnImportOnlyWhileItsDocumentIsDecodable(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, harness.GetParityOptions())
-	_, repeatImport := depositLetter(t, cluster)
+	_, arguments := depositLetter(t, cluster)
 	reader := cluster.OpenClient(cluster.GetAdminProfilePath(), client.Options{})
-	cluster.GetPeer(testassert.RequireValue(reader.StatRecord(t.Context(), "letters/a")).Holder).Kill()
+	holder := cluster.GetPeer(testassert.RequireValue(reader.StatRecord(t.Context(), "letters/a")).Holder)
+	holder.Kill()
 	harness.ExpectWithClient(t, reader, testcluster.Documents{"letters/a": []byte("contents")})
-	testassert.ExpectKnownIssue(t, repeatImport("cannot be confirmed"))
+	cluster.RunCommand(arguments...).ExpectExitCode(0)
+
+	// The ledger has not marked these holders as missing yet.
+	harness.KillEachPeer(slices.DeleteFunc(harness.ListNonWitnesses(cluster), func(peer *testcluster.Peer) bool { return peer == holder }))
+	if output := cluster.RunCommand(append(arguments, "--timeout", "5s")...); output.ExitCode == 0 {
+		t.Errorf("the import succeeds without any holder of a shard: %s", output.Stdout)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/md5"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -140,4 +141,46 @@ func TestImportReportsABagThatAConcurrentOneHasInvalidated(t *testing.T) {
 	testassert.RequireNoError(t, command.Process.Signal(syscall.SIGCONT))
 	harness.ExpectOutputText(t, command.WaitForOutput().ExpectExitCode(1).Stderr, "manifest-md5.txt")
 	harness.ExpectListedNames(t, cluster.Client, client.ListOptions{Prefix: "b/box/data/"})
+}
+
+func TestFirstTagFileReservesThePrefixOfItsBag(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	harness.CreateCollection(t, cluster, "reports")
+	administrator := cluster.OpenClient(cluster.GetAdminProfilePath(), client.Options{})
+	first, second := createBag("", "sha256", map[string]string{"letter": "letter"}), createBag("", "md5", map[string]string{"letter": "LETTER"})
+	for _, role := range []protocol.Role{protocol.RoleDepositor, protocol.RoleWriter} {
+		profilePath := harness.InviteToCollections(t, cluster, role, "reports").Path
+		newImport := func(files testcluster.Documents, prefix string) *testcluster.Command {
+			return cluster.NewCommand("import", writeTemporaryTree(t, files), prefix, "--profile", profilePath)
+		}
+		expectExportedBag := func(prefix string, files testcluster.Documents) {
+			exported := t.TempDir()
+			cluster.RunCommand("export", prefix, exported, "--profile", cluster.GetAdminProfilePath()).ExpectExitCode(0)
+			harness.ExpectFileTree(t, exported, files)
+		}
+
+		// This is the state of an import that is interrupted or slow after its first store.
+		prefix := fmt.Sprintf("reports/%s/", role)
+		cluster.RunCommand("import", writeTemporaryTree(t, first), prefix, "--profile", profilePath).ExpectExitCode(0)
+		for _, path := range first.ListNames()[1:] {
+			testassert.RequireNoError(t, administrator.Delete(t.Context(), prefix+path, client.DeleteOptions{}))
+		}
+		cluster.RunCommand("import", writeTemporaryTree(t, second), prefix, "--profile", profilePath).ExpectExitCode(1)
+		cluster.RunCommand("import", writeTemporaryTree(t, first), prefix, "--profile", profilePath).ExpectExitCode(0)
+		expectExportedBag(prefix, first)
+
+		for attempt := range 3 {
+			prefix := fmt.Sprintf("reports/%s-%d/", role, attempt)
+			firstImport, secondImport := newImport(first, prefix), newImport(second, prefix)
+			testassert.RequireNoError(t, errors.Join(firstImport.Start(), secondImport.Start()))
+			if firstImport.WaitForOutput().ExitCode == 0 {
+				secondImport.WaitForOutput().ExpectExitCode(1)
+				expectExportedBag(prefix, first)
+			} else {
+				secondImport.WaitForOutput().ExpectExitCode(0)
+				expectExportedBag(prefix, second)
+			}
+		}
+	}
 }

@@ -1,0 +1,8 @@
+# Two bags that were imported to one prefix at once spoiled each other
+
+- **Found by:** Independent testing of bags.
+- **Symptom:** In 4 of 5 attempts the loser had stored its manifest, so the exported bag was invalid.
+- **Cause:** The only name that all bags have is `bagit.txt`, whose contents are equal, so no precondition decided.
+- **Fix:** That document has a digest of its bag's manifests in its sealed attributes and its deposit tag, and is stored before any other file. Its store is atomic, so one bag wins, and an interrupted import still resumes. Earlier releases ignore the field.
+- **Cost:** One more round of stores for an import with bags. A stored bag gains a manifest only with `--overwrite`. Imports with that flag, and S3 tools, are still only detected afterwards.
+- **Test:** `TestFirstTagFileReservesThePrefixOfItsBag`.
