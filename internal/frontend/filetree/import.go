@@ -333,6 +333,9 @@ func (j *importer) queueStore(ctx context.Context, item importItem, record *clie
 			item.Attributes.copyToAttributes(attributes)
 			attributes.BagDigest = j.getBagDigest(item)
 		}
+		if record != nil && record.Fingerprint == attributes.Fingerprint && j.isOfOtherBag(item, record) && record.Metadata[modificationTimeKey] != "" {
+			attributes.Metadata[modificationTimeKey] = record.Metadata[modificationTimeKey] // As for any unchanged file.
+		}
 		return checkSource()
 	}
 	writer := j.writer
