@@ -93,6 +93,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Reads in four round trips, without the leader](quorum-reads.md)
 - [Tail latency: what each change gained](tail-latency.md)
 - [Client](client.md)
+- [Faults of clients that stay, and why](client-limits.md)
 - [Large documents](large-documents.md)
 - [Client operations as state machines](client-operations.md)
 - [Lost documents in listings](lost-documents-in-listings.md)

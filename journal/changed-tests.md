@@ -701,3 +701,11 @@ The last changes of the previous section had no second reader:
 | `TestStalledSpliceClosesTheIdleSplicesOfItsPeer` | Under the race detector its other exchanges took 11 s, and the peer closed the stream that had sent no request. | That stream opens last. Without its stall, the test still fails. |
 | `TestKnownIssueStallingFastReceivers...` (two), `TestKnownIssueRemovedWitnessKeepsItsLogBesideThreeCutLinks`, `TestKnownIssueEvacuationFillsEveryPeerButAWitness` | Fixed. | Inverted and renamed. The evacuations must end within 60 and 30 s, instead of 180 and 90. |
 | `TestKnownIssueAlertMissesAnotherAddressOfOneNAT` | A wait now names a holder at an adjacent address. | Its second address is from another block. |
+
+## Deposits and S3 tools
+
+| Test | Change | Strictness |
+|---|---|---|
+| `TestKnownIssueDepositorCannotRepeatAnImport…`, two tests | `TestDepositorRepeatsAnImportWithOtherTimes`, `…OnlyWhileItsDocumentIsDecodable` | They assert the promise, and a failure for other contents and for lost shards. |
+| `TestNoMessageGivesACredentialAnythingOutsideItsScope` | A depositor may send `GetStripes` within its scope. | `TestParityRevealsNothingOutsideTheScope` now requires that the reply has no shard, name or sealed attributes. |
+| Three of the 14 known issues of S3 tools | They are restored unchanged. | [The others also happen against MinIO](client-limits.md). |

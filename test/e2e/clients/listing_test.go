@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"custody/client"
+	"custody/internal/access/profile"
+	"custody/internal/network/session"
 	"custody/test/e2e/harness"
 	"custody/test/testassert"
 	"custody/test/testcluster"
@@ -85,4 +87,26 @@ func TestClientBuckets(t *testing.T) {
 	expectBuckets("explicit;implicit;")
 	testassert.RequireNoError(t, archive.DeleteBucket(ctx, "implicit"))
 	expectBuckets("explicit;")
+}
+
+func TestKnownIssuePrefixWithinANameReadsItsWholeDirectory(t *testing.T) {
+	t.Parallel()
+	const documentCount, nameSize = 200, 900
+	cluster := testcluster.Start(t, testcluster.Options{GroupCount: 1, PausesRotation: true})
+	documents := testcluster.Documents{"b/selected": nil}
+	for index := range documentCount {
+		documents[fmt.Sprint("b/", strings.Repeat("a", nameSize), index)] = nil
+	}
+	cluster.PutDocuments(documents)
+	writer := testassert.RequireValue(profile.Load(cluster.GetClientProfilePath()))
+	connection := testassert.RequireValue(session.Open(t.Context(), &writer.Membership, session.Options{CacheDirectory: t.TempDir()}))
+	defer connection.Close()
+	archive := testassert.RequireValue(client.NewFromSession(connection, writer.SealingKey, client.Options{}))
+	defer archive.Close()
+	harness.ExpectListedNames(t, archive, client.ListOptions{Prefix: "b/sel"}, "b/selected")
+	var violation error
+	if byteCount := connection.GetStatistics().ReceivedByteCount; byteCount >= documentCount*nameSize {
+		violation = fmt.Errorf("the listing of one name has received %d bytes, expected fewer than the other names have", byteCount)
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }
