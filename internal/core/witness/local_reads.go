@@ -34,8 +34,7 @@ func (s *Service) locateWithHints(state *ledger.Ledger, caller protocol.Caller, 
 	_, isMissing := state.GetStripes().FindMissingHolder(location.Holder)
 	location.IsHolderAbsent = isMissing || s.table.Peers.IsAbsent(location.Holder) || s.table.Peers.IsRetired(location.Holder)
 	// A peer must not learn from one object where the other shards of its stripe are.
-	if location.IsStriped && (location.IsHolderAbsent || location.Damage != protocol.CodeOK) && !caller.IsWriteOnly() &&
-		protocol.Authorize(caller, &protocol.GetStripes{Object: id}) == nil {
+	if location.IsStriped && (location.IsHolderAbsent || location.Damage != protocol.CodeOK) && protocol.Authorize(caller, &protocol.GetStripes{Object: id}) == nil {
 		location.StripeHints = state.GetStripes().ListLayouts(id)
 		for layoutIndex := range location.StripeHints {
 			layout := &location.StripeHints[layoutIndex]
