@@ -26,12 +26,13 @@ var ErrWrongParity = errors.New("it was computed from intact sources")
 // It serves the first encoding of a stripe, a later fill, the rebuild of a member, and an audit.
 //
 // It checks every source against its recorded digest, and so accepts none without one. It also decodes and checks every
-// other member that has a key, and checks each output that has a recorded digest. Those checks end with the last block,
+// other member that has a key, and checks each output against its recorded digest or with a productCheck. Those checks end with the last block,
 // so the caller must not commit an output unless Finish returns no error.
 //
 // A source that fails is reported as a SourceError. After any error, only BeginStripe may follow. The zero value is ready for that.
 type Deriver struct {
 	transform      transform
+	check          productCheck
 	sinks          []shardSink
 	hashes         []hash.Hash // For the sinks of any stripe.
 	outputCount    int
@@ -53,7 +54,11 @@ func (d *Deriver) BeginStripe(stripe *Stripe, sources []Source, outputs []Output
 		targets = append(targets, d.sinks[len(sources)+index].shard)
 	}
 	d.outputCount, d.remainingCount = len(outputs), stripe.Length
-	return d.transform.beginStripe(stripe, sources, targets, stripe.Length)
+	if err := d.transform.beginStripe(stripe, sources, targets, stripe.Length); err != nil {
+		return err
+	}
+	d.check.beginStripe(&d.transform)
+	return nil
 }
 
 // Advance reads the next byteCount bytes of each source, or of each of its pieces, and writes that range of each output.
@@ -67,9 +72,16 @@ func (d *Deriver) Advance(byteCount int64) error {
 			return err
 		}
 		for index := range d.sinks {
-			sink := &d.sinks[index]
-			if err := sink.consumeBlock(d.transform.blocks[index]); err != nil {
+			// The order leaves no instant at which a block could change unnoticed: a column's digest is recorded, and a new row's is not.
+			sink, block := &d.sinks[index], d.transform.blocks[index]
+			if sink.isRecorded {
+				d.check.addBlock(index, block)
+			}
+			if err := sink.consumeBlock(block); err != nil {
 				return fmt.Errorf("write %s: %w", sink.shard, err)
+			}
+			if !sink.isRecorded {
+				d.check.addBlock(index, block)
 			}
 		}
 	}
@@ -81,7 +93,11 @@ func (d *Deriver) Finish() ([]protocol.Digest, error) {
 	if d.remainingCount > 0 {
 		return nil, newInvalidError("%d bytes of the stripe remain", d.remainingCount)
 	}
-	// The sources come first, because a wrong source also makes the computed shards wrong.
+	// It comes first, because a wrong computation is no evidence about the stripe.
+	if err := d.check.verifyTargets(&d.transform); err != nil {
+		return nil, err
+	}
+	// The sources come next, because a wrong source also makes the computed shards wrong.
 	sourceCount := len(d.transform.sources)
 	for index := range d.sinks {
 		sink := &d.sinks[index]

@@ -43,6 +43,7 @@ var getCodes = sync.OnceValue(func() (codes [protocol.MaxColumnCount + 1]reedsol
 // It keeps its memory from one stripe to the next. For a stripe of 4 KiB, allocating that costs more than the product.
 type transform struct {
 	sources     []Source
+	key         productKey
 	product     reedsolomon.Encoder
 	blocks      [][]byte // One for each source, and then one for each target. That of a cut member has all its pieces.
 	operands    []operand
@@ -81,7 +82,7 @@ func (t *transform) beginStripe(stripe *Stripe, sources []Source, targets []Shar
 		}
 	}
 	pieceCount, blockCount := int64(stripe.getPieceCount()), len(sources)+len(targets)
-	t.sources, t.product, t.blockLength = sources, t.products[key], min(length, blockSize/pieceCount&^(vectorAlignment-1))
+	t.sources, t.key, t.product, t.blockLength = sources, key, t.products[key], min(length, blockSize/pieceCount&^(vectorAlignment-1))
 	bufferCount, bufferLength := blockCount, int(t.blockLength*pieceCount)
 	if pieceCount > 1 {
 		bufferCount += len(t.operands)
