@@ -56,16 +56,29 @@ func (g *groupRun) removeCandidates(command *protocol.Adopt, codes []protocol.Co
 	for index, label := range command.Labels {
 		// In a generation that this run has started, CodeAlreadyApplied answers the repetition of a command whose reply was lost.
 		isApplied := codes[index] == protocol.CodeOK || codes[index] == protocol.CodeAlreadyApplied && !g.IsResumed
-		if isApplied && !isAdopted[label.Object] {
+		switch isCounted := !command.LacksBytes && !label.Object.IsParity(); {
+		case isAdopted[label.Object]:
+		case isApplied:
 			isAdopted[label.Object] = true
-			if !command.LacksBytes && !label.Object.IsParity() {
+			delete(g.supersededVersions, label.Object)
+			if isCounted {
 				g.AdoptedCount++
 			}
+		case isCounted && !g.IsResumed:
+			g.supersededVersions[label.Object] = max(g.supersededVersions[label.Object], label.Version)
 		}
 		g.candidates[label.Object] = g.candidates[label.Object][1:]
 		if len(g.candidates[label.Object]) == 0 {
 			delete(g.candidates, label.Object)
 		}
+	}
+}
+
+// countMovedCopy counts a record as adopted if a handoff has given the group its version before the Adopt of this run.
+func (g *groupRun) countMovedCopy(record *protocol.Record) {
+	if version, isOffered := g.supersededVersions[record.Label.Object]; isOffered && version == record.Label.Version && record.Damage == protocol.CodeOK {
+		delete(g.supersededVersions, record.Label.Object)
+		g.AdoptedCount++
 	}
 }
 

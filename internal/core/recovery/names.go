@@ -22,6 +22,7 @@ func (r *Run) describeRecords(done func()) {
 func (r *Run) describePage(g *groupRun, records []protocol.Record, done func()) {
 	var readable []protocol.ObjectID
 	for index := range records {
+		g.countMovedCopy(&records[index])
 		switch record := &records[index]; {
 		case len(record.Name) > 0:
 		case record.Damage == protocol.CodeUnrecovered || r.config.Table.Peers.IsRetired(record.GetHolder()):

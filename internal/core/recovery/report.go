@@ -31,6 +31,10 @@ func (r *Run) reportRecords(done func()) {
 	visitItems(groups, groupConcurrency, func(g *groupRun, done func()) {
 		callGroup(r, g, &protocol.GetGroupStatus{IncludeHolders: true}, done, func(status *protocol.GroupStatus) {
 			g.RecordCounts, g.DecodableCount = map[protocol.PeerID]int64{}, status.Parity.AwaitingConsentCount
+			// A closed group lists no record for countMovedCopy. It also accepts no write, so each intact record was adopted.
+			if !g.IsOpen {
+				g.AdoptedCount += min(len(g.supersededVersions), max(int(status.ObjectCount-status.DamagedCount)-g.AdoptedCount, 0))
+			}
 			for _, load := range status.Holders {
 				g.RecordCounts[load.Holder] = load.ObjectCount
 			}

@@ -139,6 +139,8 @@ type groupRun struct {
 	plan       *generationPlan      // Nil if the run resumes a generation.
 	route      protocol.GroupConfig // Of Generation, unless this is a dry run.
 	candidates map[protocol.ObjectID][]candidate
+	// supersededVersions were offered in vain by the run that started the generation. Their holders may have handed them off meanwhile.
+	supersededVersions map[protocol.ObjectID]protocol.Version
 	// unmergedWitnesses had a ledger of an earlier generation when they listed their copies. They have no replica IDs.
 	unmergedWitnesses []protocol.Member
 	// postponedPeers do not count as asked for this group, although they are among the listed peers.
@@ -161,6 +163,7 @@ func NewRun(config Config, groups []protocol.GroupID, options Options) *Run {
 	for _, id := range groups {
 		none := []protocol.PeerID{}
 		g := &groupRun{candidates: map[protocol.ObjectID][]candidate{}, postponedPeers: map[protocol.PeerID]bool{}, acceptsCopies: true}
+		g.supersededVersions = map[protocol.ObjectID]protocol.Version{}
 		g.Report = Report{Group: id, IsDryRun: options.IsDryRun, Survivors: none, LostWitnesses: none, UnreachableWitnesses: none, UnreachablePeers: none, LostHolders: none}
 		r.groups, r.groupsByID[id] = append(r.groups, g), g
 	}

@@ -29,12 +29,13 @@ func DestroyPeers(cluster *testcluster.Cluster, peers ...*testcluster.Peer) {
 	}
 }
 
-// ExpectAdoption expects that a first run has found count documents, and that group 0 now has exactly that many with an intact copy.
-// A run counts fewer as adopted if the leader has resumed the recovery before it, or if a copy has moved before a command is repeated.
+// ExpectAdoption expects that a first run has found and adopted count documents, and that group 0 now has exactly that many with an intact copy.
+// A later run races with the leader, which resumes the recovery by itself, and so may count fewer.
 func ExpectAdoption(t *testing.T, cluster *testcluster.Cluster, report recovery.Report, count int) {
 	t.Helper()
 	_, status := cluster.WaitForGroup(0)
-	if report.FoundObjectCount != count && !report.IsResumed || report.AdoptedCount > count || status.ObjectCount-status.DamagedCount != int64(count) {
+	isExact := report.FoundObjectCount == count && report.AdoptedCount == count
+	if !isExact && !report.IsResumed || report.AdoptedCount > count || status.ObjectCount-status.DamagedCount != int64(count) {
 		t.Fatalf("the recovery reported %+v, and the group has %d documents of which %d are damaged, expected %d found and intact ones",
 			report, status.ObjectCount, status.DamagedCount, count)
 	}

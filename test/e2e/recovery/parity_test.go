@@ -40,7 +40,7 @@ func TestEveryDocumentSurvivesTheLossOfItsMajorityAndItsHolder(t *testing.T) {
 
 	report := harness.RunReportCommand[recovery.Report](t, cluster, 4, "recover-group", "0", "--accept-lost-writes", "--accept-loss")
 	if !report.IsFinished || report.DecodableCount != lostCount || report.UnrecoveredCount != lostCount || report.NamelessCount != 0 ||
-		int64(report.AdoptedCount) > int64(len(documents))-lostCount {
+		int64(report.AdoptedCount) != int64(len(documents))-lostCount {
 		t.Fatalf("the recovery reported %+v, expected that %d of %d documents await consent, and that no parity counts as adopted", report, lostCount, len(documents))
 	}
 	harness.ExpectOutputText(t, cluster.RunCommand("recover-group", "--all").ExpectExitCode(4).Stdout, fmt.Sprint(lostCount, " documents"), "--accept-decoded")
