@@ -41,7 +41,7 @@ do not answer, it is only cut off, and the exit code is 4. --force then voids an
 
 Each line of FILE starts with an ID, or with a host:port that only one peer has had. With --force, a peer that answers needs its ID.
 
---absent-for selects every peer that has been listed as absent for that long. Until it is revoked, such a peer can return
+--absent-for selects every peer that two others have listed as absent for that long. Until it is revoked, such a peer can return
 with its documents, and counts in the quorum of 'custody recover-group'.`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			selectsAbsent := command.Flags().Changed("absent-for")

@@ -171,6 +171,7 @@ func (p *Peer) startNode(contents *diskContents, listener net.Listener) (err err
 		Options: transport.Options{Shaper: p.shaper, ReusePeriod: emulation.ReadSparse().GetReusePeriod(), DescriptorLimit: getDescriptorLimit()},
 	})
 	p.host.Run(func() {
+		p.table.Peers.RecordAbsenceArrivals(p.host.Reactor.Clock.GetWallTime)
 		p.tableSaver = p.startTableSaver()
 		if previous, _ := p.table.Peers.GetPeer(p.GetID()); previous.State != protocol.PeerActive {
 			p.recordReturnToService()

@@ -19,6 +19,9 @@ func (p *Peer) handleGetPeerStatus(request reactor.Request, query *protocol.GetP
 	}
 	status := p.collectStatus(query.IncludeHistograms)
 	p.recordStatusReport(&status)
+	for _, id := range query.AbsentPeers {
+		status.ObservedAbsenceStarts = append(status.ObservedAbsenceStarts, p.table.Peers.GetObservedAbsenceStart(id))
+	}
 	p.answerInBackground(request, func() (protocol.Message, error) {
 		p.addProcessCounters(&status)
 		if query.IncludeHistograms {

@@ -5411,8 +5411,8 @@ func (z *DirectoryPage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DirectorySnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBytes(o, z.OrderKey)
 	o, err = z.Entries.MarshalMsg(o)
 	if err != nil {
@@ -5428,6 +5428,15 @@ func (z *DirectorySnapshot) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.ExpiredPeers)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LateAbsences)))
+	for za0002 := range z.LateAbsences {
+		o, err = z.LateAbsences[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LateAbsences", za0002)
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, int64(z.AbsencesKnownSince))
 	return
 }
 
@@ -5485,6 +5494,39 @@ func (z *DirectorySnapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LateAbsences")
+			return
+		}
+		if cap(z.LateAbsences) >= int(zb0003) {
+			z.LateAbsences = (z.LateAbsences)[:zb0003]
+		} else {
+			z.LateAbsences = make([]LateAbsence, zb0003)
+		}
+		for za0002 := range z.LateAbsences {
+			bts, err = z.LateAbsences[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LateAbsences", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 int64
+			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AbsencesKnownSince")
+				return
+			}
+			z.AbsencesKnownSince = Timestamp(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5503,7 +5545,11 @@ func (z *DirectorySnapshot) Msgsize() (s int) {
 	for za0001 := range z.Claims {
 		s += z.Claims[za0001].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.ExpiredPeers)
+	s += msgp.BytesPrefixSize + len(z.ExpiredPeers) + msgp.ArrayHeaderSize
+	for za0002 := range z.LateAbsences {
+		s += z.LateAbsences[za0002].Msgsize()
+	}
+	s += msgp.Int64Size
 	return
 }
 
@@ -7202,11 +7248,15 @@ func (z GetOwnRecord) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z GetPeerStatus) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *GetPeerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.IncludeHistograms)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AbsentPeers)))
+	for za0001 := range z.AbsentPeers {
+		o = msgp.AppendUint64(o, uint64(z.AbsentPeers[za0001]))
+	}
 	return
 }
 
@@ -7227,6 +7277,31 @@ func (z *GetPeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AbsentPeers")
+			return
+		}
+		if cap(z.AbsentPeers) >= int(zb0002) {
+			z.AbsentPeers = (z.AbsentPeers)[:zb0002]
+		} else {
+			z.AbsentPeers = make([]PeerID, zb0002)
+		}
+		for za0001 := range z.AbsentPeers {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AbsentPeers", za0001)
+					return
+				}
+				z.AbsentPeers[za0001] = PeerID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7240,8 +7315,8 @@ func (z *GetPeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z GetPeerStatus) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize
+func (z *GetPeerStatus) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.AbsentPeers) * (msgp.Uint64Size))
 	return
 }
 
@@ -10007,6 +10082,67 @@ func (z *Label) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Label) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z LateAbsence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Peer))
+	o = msgp.AppendInt64(o, int64(z.ReceivedAt))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LateAbsence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Peer")
+				return
+			}
+			z.Peer = PeerID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReceivedAt")
+				return
+			}
+			z.ReceivedAt = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LateAbsence) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
@@ -14976,8 +15112,8 @@ func (z PeerState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PeerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Record.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Record")
@@ -15019,6 +15155,10 @@ func (z *PeerStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, string(z.RefusalReason))
 	o = msgp.AppendInt64(o, int64(z.StateSince))
 	o = msgp.AppendInt64(o, int64(z.Time))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ObservedAbsenceStarts)))
+	for za0003 := range z.ObservedAbsenceStarts {
+		o = msgp.AppendInt64(o, int64(z.ObservedAbsenceStarts[za0003]))
+	}
 	return
 }
 
@@ -15233,6 +15373,31 @@ func (z *PeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ObservedAbsenceStarts")
+			return
+		}
+		if cap(z.ObservedAbsenceStarts) >= int(zb0011) {
+			z.ObservedAbsenceStarts = (z.ObservedAbsenceStarts)[:zb0011]
+		} else {
+			z.ObservedAbsenceStarts = make([]Timestamp, zb0011)
+		}
+		for za0003 := range z.ObservedAbsenceStarts {
+			{
+				var zb0012 int64
+				zb0012, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ObservedAbsenceStarts", za0003)
+					return
+				}
+				z.ObservedAbsenceStarts[za0003] = Timestamp(zb0012)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15247,7 +15412,7 @@ func (z *PeerStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PeerStatus) Msgsize() (s int) {
-	s = 1 + z.Record.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + z.Holder.Msgsize() + z.Witness.Msgsize() + z.Process.Msgsize() + 1 + msgp.ArrayHeaderSize + (len(z.HoldDuration.Counts) * (msgp.Uint64Size)) + msgp.Float64Size + 1 + msgp.ArrayHeaderSize + (len(z.Overlap.Counts) * (msgp.Uint64Size)) + msgp.Float64Size + msgp.StringPrefixSize + len(string(z.RefusalReason)) + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.Record.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + z.Holder.Msgsize() + z.Witness.Msgsize() + z.Process.Msgsize() + 1 + msgp.ArrayHeaderSize + (len(z.HoldDuration.Counts) * (msgp.Uint64Size)) + msgp.Float64Size + 1 + msgp.ArrayHeaderSize + (len(z.Overlap.Counts) * (msgp.Uint64Size)) + msgp.Float64Size + msgp.StringPrefixSize + len(string(z.RefusalReason)) + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.ObservedAbsenceStarts) * (msgp.Int64Size))
 	return
 }
 

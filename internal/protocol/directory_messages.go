@@ -164,4 +164,14 @@ type DirectorySnapshot struct {
 	Entries      DirectoryEntries
 	Claims       []GenerationClaim // Those that this peer granted, in group order. They are not gossiped.
 	ExpiredPeers []byte            // 16 bytes for each: the ID, and a word with the revision, the hour of AbsentSince and a bit for PeerLeft.
+	// LateAbsences, in ID order, are the reports that reached this peer long after their AbsentSince. They are not gossiped.
+	LateAbsences []LateAbsence
+	// AbsencesKnownSince bounds the arrival of the late reports that LateAbsences omits.
+	AbsencesKnownSince Timestamp
+}
+
+// LateAbsence has the time at which a peer received the report of another's absence.
+type LateAbsence struct {
+	Peer       PeerID
+	ReceivedAt Timestamp
 }

@@ -21,6 +21,7 @@ var peerRegistrations = []registration{
 // GetPeerStatus asks a peer for its PeerStatus.
 type GetPeerStatus struct {
 	IncludeHistograms bool
+	AbsentPeers       []PeerID // See PeerStatus.ObservedAbsenceStarts.
 }
 
 // PeerStatus is a peer's report about itself. Cumulative fields count from StartedAt.
@@ -41,6 +42,8 @@ type PeerStatus struct {
 	RefusalReason RefusalReason
 	StateSince    Timestamp // When the volunteer set Record.State. Zero is unknown.
 	Time          Timestamp // The peer's clock. Zero is unknown.
+	// ObservedAbsenceStarts has, for each of GetPeerStatus.AbsentPeers, the time since which this peer has listed it as absent, or zero if it does not.
+	ObservedAbsenceStarts []Timestamp
 }
 
 // IsEvacuated reports whether the disk is empty, and stays so because the peer accepts nothing.

@@ -19,6 +19,8 @@ type Change struct {
 	Group protocol.GroupID
 	// MayHaveRestarted is set if the record of Peer may be the first of a new process.
 	MayHaveRestarted bool
+	// ExtendsAbsence is set if the record of Peer reports an absence that began before any in the previous record.
+	ExtendsAbsence bool
 }
 
 // changeFeed gets each change from the parts of a Table. It keeps the digests that gossip compares, and runs the observers.

@@ -65,5 +65,5 @@ func (t *Table) EncodeWithContacts(self protocol.PeerID, contactCount int) []byt
 			kept = append(kept, record)
 		}
 	}
-	return t.encodeWithPeers(kept, nil)
+	return encodeFile(t.createSnapshot(kept))
 }

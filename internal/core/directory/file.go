@@ -22,12 +22,17 @@ const (
 // Encode returns every entry in the directory file format.
 func (t *Table) Encode() []byte {
 	records := slices.AppendSeq(make([]protocol.PeerRecord, 0, t.Peers.GetUnexpiredCount()), t.Peers.store.iterateUnexpired)
-	return t.encodeWithPeers(records, t.Peers.encodeExpiredPeers())
+	snapshot := t.createSnapshot(records)
+	snapshot.ExpiredPeers = t.Peers.encodeExpiredPeers()
+	return encodeFile(snapshot)
 }
 
-func (t *Table) encodeWithPeers(peers []protocol.PeerRecord, expiredPeers []byte) []byte {
+func (t *Table) createSnapshot(peers []protocol.PeerRecord) *protocol.DirectorySnapshot {
 	entries := protocol.DirectoryEntries{Peers: peers, Routes: slices.Collect(t.Routes.iterateKnown), Orders: t.Orders.listSignedOrders(0)}
-	return encodeFile(&protocol.DirectorySnapshot{OrderKey: t.archive.OrderKey, Entries: entries, ExpiredPeers: expiredPeers, Claims: t.claims})
+	return &protocol.DirectorySnapshot{
+		OrderKey: t.archive.OrderKey, Entries: entries, Claims: t.claims,
+		LateAbsences: t.Peers.lateAbsences.listEntries(), AbsencesKnownSince: t.Peers.lateAbsences.knownSince,
+	}
 }
 
 // EncodeOrders is like Encode for only the orders that arrived after the first skippedCount.
@@ -68,6 +73,7 @@ func (t *Table) MergeEncoded(encoded []byte) error {
 		return protocol.NewError(protocol.CodeInvalid, "directory file belongs to another archive: its order key is %x", snapshot.OrderKey)
 	}
 	t.claims = snapshot.Claims
+	t.Peers.lateAbsences.mergeSnapshot(&snapshot)
 	t.Peers.mergeExpiredPeers(snapshot.ExpiredPeers)
 	return t.mergeEntries(&snapshot.Entries)
 }

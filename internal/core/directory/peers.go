@@ -35,6 +35,7 @@ type Peers struct {
 	owner           protocol.PeerID // The peer that gossips this table, or zero. No order removes its record.
 	delaysAbsences  bool
 	recordedHolders map[protocol.PeerID]bool // See SetRecordedHolders.
+	lateAbsences    lateAbsences
 }
 
 // ValidatePeer returns the reason why MergePeer would reject a record as malformed, or nil.
@@ -133,6 +134,7 @@ func (p *Peers) MergePeer(record protocol.PeerRecord) bool {
 		class = pushUrgent
 	}
 	change := Change{Kind: ChangePeer, Peer: record.ID, MayHaveRestarted: mayHaveRestarted(&previous, &record)}
+	change.ExtendsAbsence = record.AbsentSince != 0 && (previous.AbsentSince == 0 || record.AbsentSince < previous.AbsentSince)
 	p.feed.publishChange(change, entryKey{ChangePeer, uint64(record.ID)}, class)
 	return true
 }

@@ -86,9 +86,25 @@ func (a *Admin) ListAbsentPeers(ctx context.Context, duration time.Duration) ([]
 	if err != nil {
 		return nil, err
 	}
-	ids := sortIDs(readTable(a, func(table *directory.Table) []protocol.PeerID {
-		return table.Peers.ListAbsentPeers(protocol.NewTimestamp(now.Add(-duration)))
-	}))
+	latestStart := protocol.NewTimestamp(now.Add(-duration))
+	ids := sortIDs(readTable(a, func(table *directory.Table) []protocol.PeerID { return table.Peers.ListAbsentPeers(latestStart) }))
+	// Any peer can gossip a record with the ID of a client.
+	descriptions, err := a.describeRevocations(ids)
+	if err != nil {
+		return nil, err
+	}
+	ids = ids[:0]
+	for _, described := range descriptions {
+		if described.Role == protocol.RolePeer.String() {
+			ids = append(ids, described.ID)
+		}
+	}
+	// A younger report may not have reached the other peers, and a true one would qualify just as soon as a backdated one.
+	if duration > absenceSpreadPeriod {
+		if ids, err = a.selectConfirmedAbsences(ctx, ids, latestStart); err != nil {
+			return nil, err
+		}
+	}
 	statuses, err := a.collectPeerStatuses(ctx, ids)
 	return slices.DeleteFunc(ids, func(id protocol.PeerID) bool { return statuses[id] != nil }), err
 }
