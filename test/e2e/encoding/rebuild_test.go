@@ -21,13 +21,9 @@ func (a archive) getRebuiltCount() uint64 {
 	return status.Parity.RebuiltCount
 }
 
-// destroyLargestHolder returns once the holder's documents are rebuilt on other peers.
-func (a archive) destroyLargestHolder(documents testcluster.Documents) {
+// waitForHandoffsFrom returns once no transfer from holder is pending.
+func (a archive) waitForHandoffsFrom(holder *testcluster.Peer) {
 	a.t.Helper()
-	holder, _ := harness.FindLargestHolder(a.Cluster, documents)
-	previousCount := a.getRebuiltCount()
-	// The spread of a stripe moves documents also while rotation is paused, so they are counted once the holder can send none.
-	holder.Kill()
 	a.WaitUntil("the holder has no pending handoff", func(ctx context.Context) error {
 		status, err := a.getStatus(ctx)
 		if err == nil && slices.ContainsFunc(status.Transfers, func(pending protocol.TransferStatus) bool { return pending.Sender == holder.ID }) {
@@ -35,6 +31,16 @@ func (a archive) destroyLargestHolder(documents testcluster.Documents) {
 		}
 		return err
 	})
+}
+
+// destroyLargestHolder returns once the holder's documents are rebuilt on other peers.
+func (a archive) destroyLargestHolder(documents testcluster.Documents) {
+	a.t.Helper()
+	holder, _ := harness.FindLargestHolder(a.Cluster, documents)
+	previousCount := a.getRebuiltCount()
+	// The spread of a stripe moves documents also while rotation is paused, so they are counted once the holder can send none.
+	holder.Kill()
+	a.waitForHandoffsFrom(holder)
 	names := slices.DeleteFunc(documents.ListNames(), func(name string) bool { return a.GetHolder(name) != holder })
 	harness.DestroyPeers(a.Cluster, holder)
 	a.waitForProtection()
