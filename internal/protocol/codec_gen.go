@@ -12239,8 +12239,8 @@ func (z *ManifestLink) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MarkHolders) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
 	for za0001 := range z.Missing {
 		o = msgp.AppendUint64(o, uint64(z.Missing[za0001]))
@@ -12254,6 +12254,10 @@ func (z *MarkHolders) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.Lost[za0003]))
 	}
 	o = msgp.AppendDuration(o, z.Elapsed)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Enrolled)))
+	for za0004 := range z.Enrolled {
+		o = msgp.AppendUint64(o, uint64(z.Enrolled[za0004]))
+	}
 	return
 }
 
@@ -12349,6 +12353,31 @@ func (z *MarkHolders) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Enrolled")
+			return
+		}
+		if cap(z.Enrolled) >= int(zb0008) {
+			z.Enrolled = (z.Enrolled)[:zb0008]
+		} else {
+			z.Enrolled = make([]PeerID, zb0008)
+		}
+		for za0004 := range z.Enrolled {
+			{
+				var zb0009 uint64
+				zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Enrolled", za0004)
+					return
+				}
+				z.Enrolled[za0004] = PeerID(zb0009)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12363,7 +12392,7 @@ func (z *MarkHolders) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MarkHolders) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Missing) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Returned) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Lost) * (msgp.Uint64Size)) + msgp.DurationSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Missing) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Returned) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Lost) * (msgp.Uint64Size)) + msgp.DurationSize + msgp.ArrayHeaderSize + (len(z.Enrolled) * (msgp.Uint64Size))
 	return
 }
 
@@ -12899,13 +12928,14 @@ func (z *MergeSurvivor) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z MissingHolder) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *MissingHolder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Holder))
 	o = msgp.AppendDuration(o, z.Duration)
 	o = msgp.AppendBool(o, z.IsLost)
+	o = msgp.AppendBool(o, z.MayReturn)
 	return
 }
 
@@ -12946,6 +12976,14 @@ func (z *MissingHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayReturn, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayReturn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12959,8 +12997,8 @@ func (z *MissingHolder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z MissingHolder) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize
+func (z *MissingHolder) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -111,6 +111,8 @@ type MarkHolders struct {
 	Lost []PeerID
 	// Elapsed is added to the duration of each holder that was already missing. One leader has measured it on its own clock.
 	Elapsed time.Duration
+	// Enrolled has those of Lost that are only absent, and so may still return with their shards. It needs FormatTolerance.
+	Enrolled []PeerID
 }
 
 // CheckFormerCopies asks a FormerHolder whether it has wiped the rebuilt documents. Only a witness of Group may send it. The reply is Done if each of

@@ -95,6 +95,8 @@ type MissingHolder struct {
 	Holder   PeerID
 	Duration time.Duration
 	IsLost   bool
+	// MayReturn means that only its absence makes the holder lost. That starts rebuilds, but proves no shard lost.
+	MayReturn bool
 }
 
 // FormerHolder counts the documents that were rebuilt elsewhere, and that a peer may still have on its disk.

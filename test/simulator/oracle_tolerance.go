@@ -60,7 +60,7 @@ type toleranceOracle struct {
 
 func (t toleranceOracle) getMark(h *host) (isMissing, isLost bool) {
 	mark, isMarked := t.state.ledger.GetStripes().FindMissingHolder(h.record.ID)
-	return isMarked, mark.IsLost
+	return isMarked, mark.IsLost && t.cluster.isRetired(h) // No absence proves a loss.
 }
 
 func (t toleranceOracle) isReportedLost(shard shardFacts) bool {

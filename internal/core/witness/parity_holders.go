@@ -346,10 +346,14 @@ func (a *absenceDetector) proposeMarks(isMissing map[protocol.PeerID]bool) {
 		}
 	}
 	for _, holder := range slices.Sorted(maps.Keys(isMissing)) {
+		mayReturn := !a.table.Peers.IsRetired(holder) && a.leader.GetLedger().GetFormat() >= protocol.FormatTolerance
 		switch mark, isMarked := a.getStripes().FindMissingHolder(holder); {
-		case mark.IsLost:
-		case a.table.Peers.IsRetired(holder), isMarked && mark.Duration+command.Elapsed >= rebuildDelay:
+		case mark.IsLost && mark.MayReturn == mayReturn:
+		case mark.IsLost, a.table.Peers.IsRetired(holder), isMarked && mark.Duration+command.Elapsed >= rebuildDelay:
 			command.Lost = append(command.Lost, holder)
+			if mayReturn {
+				command.Enrolled = append(command.Enrolled, holder)
+			}
 		case isMarked:
 			isCounting = true
 		default:

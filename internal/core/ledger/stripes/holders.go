@@ -18,7 +18,9 @@ func (t *Table) MarkHolders(command *protocol.MarkHolders) {
 	}
 	for _, holder := range slices.Concat(command.Missing, command.Lost) {
 		mark := t.missingHolders[holder]
-		mark.Holder, mark.IsLost = holder, mark.IsLost || slices.Contains(command.Lost, holder)
+		if mark.Holder = holder; slices.Contains(command.Lost, holder) {
+			mark.IsLost, mark.MayReturn = true, slices.Contains(command.Enrolled, holder)
+		}
 		t.missingHolders[holder] = mark
 	}
 	isRecorded := t.records.CollectHolders()
@@ -27,7 +29,7 @@ func (t *Table) MarkHolders(command *protocol.MarkHolders) {
 	})
 	t.updateHealthOf(func(holder protocol.PeerID) bool {
 		before, after := previous[holder], t.missingHolders[holder]
-		return before.Holder != after.Holder || before.IsLost != after.IsLost
+		return before.Holder != after.Holder || before.IsLost != after.IsLost || before.MayReturn != after.MayReturn
 	})
 }
 

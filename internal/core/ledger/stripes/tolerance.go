@@ -60,14 +60,15 @@ func (g Guard) projectShards(s *Stripe, m shardMap, retaining protocol.PeerID) s
 	return m
 }
 
-// selectRemaining includes the shards of missing holders, and those that a recovery has not found because it still awaits their holder.
+// selectRemaining includes the shards of enrolled holders, however long those are missing, and those that a recovery has not found because it still awaits their holder.
 func (t *Table) selectRemaining(s *Stripe) shardSet {
 	remaining := newShardSet(s.AvailableMembers, s.AvailableRows)
 	if remaining == newShardSet(s.Members, s.Rows) {
 		return remaining
 	}
 	for shard := range t.IterateShards(s) {
-		if holder := t.records.GetHolder(shard); !t.missingHolders[holder].IsLost && (shard.Damage == protocol.CodeOK || t.ledger.IsAwaited(holder)) {
+		holder := t.records.GetHolder(shard)
+		if mark := t.missingHolders[holder]; (!mark.IsLost || mark.MayReturn) && (shard.Damage == protocol.CodeOK || t.ledger.IsAwaited(holder)) {
 			remaining |= getShardBit(shard.Label.Object)
 		}
 	}
