@@ -63,7 +63,7 @@ var repairMutations = []mutation{
 	},
 	{
 		name: "revoked holder is awaited", file: "core/witness/parity_holders.go", tests: "RevokedHolderAreRebuilt",
-		original: "case a.table.Peers.IsRetired(holder), isMarked", replacement: "case isMarked",
+		original: "a.table.Peers.IsRetired(holder), isMarked", replacement: "isMarked",
 	},
 	{
 		name: "silent holder is not pinged", file: "core/witness/parity_holders.go", tests: "SilentHolderOfParity",

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"custody/internal/core/recovery"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
+	"custody/test/testassert"
 )
 
 func (c *cluster) runRecovery(options recovery.Options) recovery.Result {
@@ -147,4 +149,73 @@ func TestRecoveryWithParitySeeds(t *testing.T) {
 		return size
 	}
 	runEveryFifthSeed(t, drawParityShape, runRecoveryScenario)
+}
+
+// closeGroupBesideASleeper recovers the group while a holder sleeps, and returns that holder.
+func (c *cluster) closeGroupBesideASleeper(hasSurvivor bool) (sleeper *host) {
+	c.freezeFullStripes()
+	sleeper = c.getHolder(c.objects[0])
+	sleeper.crashPeer(false)
+	if leader, _ := c.getRoles(); hasSurvivor {
+		c.destroyWitnesses(leader)
+	} else {
+		c.destroyWitnesses()
+	}
+	c.assertTrue(!c.runRecovery(recovery.Options{}).IsOpen, "the group has opened beside the sleeper %s", sleeper)
+	return sleeper
+}
+
+func TestPeersInDangerEmptyTheirDisksWhileTheGroupIsClosed(t *testing.T) {
+	t.Parallel()
+	for name, hasSurvivor := range map[string]bool{"survivor": true, "no survivor": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScript(t, raidShape, func(c *cluster) {
+				c.closeGroupBesideASleeper(hasSurvivor)
+				alerted := c.listHosts(func(h *host) bool {
+					return h.isRunning() && !c.isWitness(h, 0) && countKind(protocol.KindParity, h) > 0
+				})[:2]
+				for _, h := range alerted {
+					h.setState(protocol.PeerDanger)
+				}
+				c.waitForCondition(time.Minute, "the disks are empty", func() bool { return len(alerted[0].disk.copies)+len(alerted[1].disk.copies) == 0 })
+			})
+		})
+	}
+}
+
+func TestClosedGroupProtectsTheDocumentsThatItHasAdopted(t *testing.T) {
+	t.Parallel()
+	runScript(t, raidShape, func(c *cluster) {
+		sleeper := c.closeGroupBesideASleeper(false)
+		c.RunFor(5 * time.Minute)
+		index := slices.IndexFunc(c.objects, func(id protocol.ObjectID) bool { return c.oracle.groups[0].ledger.GetRecords().FindObject(id) != nil })
+		c.getHolder(c.objects[index]).destroyHost()
+		sleeper.startPeer()
+		c.waitUntilOpen()
+		c.runRecovery(recovery.Options{})
+		c.assertAllDocumentsAreRead()
+	})
+}
+
+// Only the ledger of that witness can show which stripes those rows belong to.
+func TestKnownIssueAwaitedWitnessKeepsParityOnPeersInDanger(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runOneSeed(t, raidShape, func(c *cluster) {
+		c.freezeFullStripes()
+		sleeper := c.listWitnesses()[0]
+		sleeper.crashPeer(false)
+		c.destroyWitnesses(sleeper)
+		c.assertTrue(!c.runRecovery(recovery.Options{}).IsOpen, "the group has opened without its awaited witness")
+		alerted := c.listHosts(func(h *host) bool {
+			return h.isRunning() && !c.isWitness(h, 0) && countKind(protocol.KindParity, h) > 0
+		})[0]
+		alerted.setState(protocol.PeerDanger)
+		c.RunFor(2 * time.Minute)
+		if count := countKind(protocol.KindParity, alerted); count > 0 {
+			violation = fmt.Errorf("peer %s keeps %d parity objects", alerted, count)
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
 }

@@ -76,7 +76,9 @@ func (l *Ledger) isAdmittedCopy(sender protocol.PeerID, command *protocol.Prepar
 }
 
 func (l *Ledger) prepareDerivation(entry *protocol.LogEntry, command *protocol.PrepareDerivation) protocol.Message {
-	if l.recovery.MayAddStripes() { // A merge could add a record of an output.
+	// A merge could add a record of an output, except of a new stripe, whose ID is random.
+	changesStripe := slices.ContainsFunc(command.Stripes, func(plan protocol.StripePlan) bool { return len(plan.Columns) == 0 })
+	if l.recovery.MayAddStripes() && (changesStripe || l.format < protocol.FormatTolerance || !l.recovery.AwaitsOnlyHolders()) {
 		return l.newClosedError()
 	}
 	if err := l.checkTransferCapacity(); err != nil {

@@ -41,7 +41,7 @@ func (l *Ledger) newClosedError() *protocol.Error {
 
 // ConfirmColumns answers a request of holder. The requester must be a client, or the encoder of query.Transfer.
 func (l *Ledger) ConfirmColumns(holder protocol.PeerID, query *protocol.ConfirmColumns) (*protocol.ColumnGrants, *protocol.Error) {
-	if l.recovery.IsClosed() {
+	if l.recovery.IsClosed() && query.Requester.Role != protocol.RolePeer {
 		return nil, l.newClosedError()
 	}
 	return l.stripes.GrantColumns(holder, query)

@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"custody/internal/core/ledger/stripes"
 	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 const stagedStripe protocol.StripeID = 2
@@ -209,4 +211,18 @@ func TestRecoveryKeepsTheStripeOfAVersionWhoseCommitIsUnconfirmed(t *testing.T) 
 			t.Errorf("the staged copy is obsolete with hasCommit %t, expected it to stay, because the lost majority may have committed it", hasCommit)
 		}
 	}
+}
+
+// The lost majority may have committed the staged version, so a recovery must serve it. A kept version is in no stripe.
+func TestKnownIssueRecoveryTradesAProtectedVersionForAStagedOne(t *testing.T) {
+	f := newTolerantFixture(t, 1)
+	store, id := f.stageStore(0), getObjectID(slotNames[0])
+	f.beginGeneration()
+	expectEqual(t, "presence of the previous key", f.hasKey(1, 0), true)
+	f.adoptLabel(peerA, newLabel(slotNames[0], store, store))
+	var violation error
+	if f.records.FindObject(id).Stripe == 0 && !f.hasKey(1, 0) {
+		violation = errors.New("neither version of the document has a stripe")
+	}
+	testassert.ExpectKnownIssue(t, violation)
 }

@@ -185,7 +185,7 @@ func (d *deriver) getSizeLimit(admission repairplan.Admission) int64 {
 }
 
 func (d *deriver) startDerivations() {
-	if len(d.jobs) == 0 || !d.runsRebuilds() {
+	if len(d.jobs) == 0 || !d.runsDerivations() {
 		return
 	}
 	now := d.reactor.GetNow()

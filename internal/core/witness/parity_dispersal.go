@@ -69,7 +69,7 @@ func (d *disperser) recheckHandoff(request *protocol.PrepareHandoff, reply reply
 	}
 	return func(result protocol.Message) {
 		prepared, isPrepared := result.(*protocol.Prepared)
-		if !isPrepared || !d.allowsParity() {
+		if !isPrepared || !d.checksHandoffs() {
 			reply(result)
 			return
 		}
@@ -88,10 +88,12 @@ func (d *disperser) recheckHandoff(request *protocol.PrepareHandoff, reply reply
 	}
 }
 
+func (d *disperser) checksHandoffs() bool { return d.allowsParity() || d.encodesWhileClosed() }
+
 // checkHandoff returns nil if the receiver may have every copy.
 func (d *disperser) checkHandoff(sender protocol.PeerID, request *protocol.PrepareHandoff) (refusal *protocol.HandoffRefusal) {
 	table, stored := d.getStripes(), d.leader.GetLedger().GetRecords()
-	if request.Spread == protocol.SpreadUnchecked || table.GetStripeCount() == 0 || !d.allowsParity() {
+	if request.Spread == protocol.SpreadUnchecked || table.GetStripeCount() == 0 || !d.checksHandoffs() {
 		return nil
 	}
 	target, cursor := d.getSpreadTarget(request.Spread), stored.NewCursor()

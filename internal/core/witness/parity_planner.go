@@ -73,6 +73,7 @@ type parityPlanner struct {
 	isPlanPending    bool            // The next plan may differ although the stripes have not changed.
 	lastEnabledAt    reactor.Instant // Of the setting, or the start of the term.
 	mayCreateStripes bool            // At the last plan.
+	wasClosed        bool            // The same.
 	isRemoving       bool            // A RemoveParity is unapplied.
 
 	backlogEnd    protocol.Position // Documents up to this version were stored before this leader saw parity become possible. An election makes no backlog.
@@ -127,6 +128,14 @@ func (c leaderContext) runsRebuilds() bool {
 	return c.allowsParity() && (!c.isParityOff() || c.getStripes().GetStripeCount() > 0) && c.leader.IsCurrent() && c.leader.HasAppliedEarlierTerms()
 }
 
+// encodesWhileClosed reports whether a closed group gives its adopted documents their first stripes. It repairs and removes none.
+func (c leaderContext) encodesWhileClosed() bool {
+	state := c.leader.GetLedger()
+	return state.GetFormat() >= protocol.FormatTolerance && state.GetRecovery().AwaitsOnlyHolders() && !c.isParityOff() && c.leader.IsCurrent() && c.leader.HasAppliedEarlierTerms()
+}
+
+func (c leaderContext) runsDerivations() bool { return c.runsRebuilds() || c.encodesWhileClosed() }
+
 // runsParity reports whether the leader maintains stripes now.
 func (c leaderContext) runsParity() bool { return c.runsRebuilds() && !c.isParityOff() }
 
@@ -143,11 +152,13 @@ func (p *parityPlanner) handleTick() {
 	if !p.allowsParity() || !p.canCreateStripes() {
 		p.backlogEnd = p.leader.GetLedger().GetApplied()
 	}
-	if !p.runsRebuilds() {
+	if !p.runsDerivations() {
 		p.isPlanPending, p.deriver.jobs, p.dueEnd = true, nil, p.leader.GetLedger().GetApplied()
 		return
 	}
-	p.startPeriodicWork()
+	if p.runsRebuilds() {
+		p.startPeriodicWork()
+	}
 	if p.isPlanOutdated() && now-p.plannedAt >= time.Duration(p.plannedCount)*planPausePerItem {
 		p.planWork()
 	}
@@ -155,7 +166,8 @@ func (p *parityPlanner) handleTick() {
 }
 
 func (p *parityPlanner) isPlanOutdated() bool {
-	return p.isPlanPending || p.plannedRevision != p.getStripes().GetRevision() || p.deriver.hasDueRetry() || p.mayCreateStripes != p.canCreateStripes()
+	return p.isPlanPending || p.plannedRevision != p.getStripes().GetRevision() || p.deriver.hasDueRetry() || p.mayCreateStripes != p.canCreateStripes() ||
+		p.wasClosed != p.encodesWhileClosed()
 }
 
 func (p *parityPlanner) startPeriodicWork() {
@@ -206,7 +218,7 @@ func (p *parityPlanner) expeditePlan() {
 }
 
 func (p *parityPlanner) planWork() {
-	if !p.runsRebuilds() {
+	if !p.runsDerivations() {
 		return
 	}
 	now, table := p.reactor.GetNow(), p.getStripes()
@@ -226,9 +238,11 @@ func (p *parityPlanner) planWork() {
 	})
 	maps.DeleteFunc(p.wrong, func(id protocol.StripeID, _ bool) bool { return table.FindStripe(id) == nil })
 	group := repairplan.Group{MayCreateStripes: p.canCreateStripes(), CompactsStripes: p.isCompacting, MinMergedCount: p.getMinMergedCount()}
-	group.Stripes = p.listStripes(func(stripe *stripes.Stripe) bool {
-		return group.CompactsStripes || group.MinMergedCount > 0 && repairplan.IsSparse(stripe.Members.CountSlots())
-	})
+	if p.wasClosed = p.encodesWhileClosed(); !p.wasClosed {
+		group.Stripes = p.listStripes(func(stripe *stripes.Stripe) bool {
+			return group.CompactsStripes || group.MinMergedCount > 0 && repairplan.IsSparse(stripe.Members.CountSlots())
+		})
+	}
 	p.plannedRevision, p.plannedAt, p.plannedCount = table.GetRevision(), now, table.GetStripeCount()+table.GetUnstripedCount()
 	p.mayCreateStripes = group.MayCreateStripes
 	if group.MayCreateStripes {

@@ -163,7 +163,8 @@ func (s *State) AdjustCopyStatus(ref protocol.CopyRef, current *records.Object, 
 	switch {
 	case status == protocol.CopyStatusSpare && s.IsRunning() && current.Damage == protocol.CodeUnrecovered && isInherited(s.ledger, ref.Transfer):
 		return protocol.CopyStatusUnadopted
-	case status == protocol.CopyStatusObsolete && ref.Object.IsParity() && s.MayAddStripes() && isInherited(s.ledger, ref.Transfer):
+	case status == protocol.CopyStatusObsolete && ref.Object.IsParity() && s.MayAddStripes() && isInherited(s.ledger, ref.Transfer) &&
+		(current == nil || current.Label.Version != ref.Version): // Otherwise a handoff has verified its successor.
 		return protocol.CopyStatusUnknown
 	case !s.IsQuarantined(ref, current):
 		return status

@@ -21,6 +21,17 @@ func (s *State) LacksSourceReplica() bool {
 // IsAwaitingWitness reports whether a witness's ledger may still show that an adopted version has ended.
 func (s *State) IsAwaitingWitness() bool { return s != nil && len(s.merge.awaitedWitnesses) > 0 }
 
+// AwaitsOnlyHolders reports whether the group is closed, has listed the peers that answer, and expects no further ledger.
+// That lasts for as long as one peer is away, so neither an evacuation nor the protection of a document may wait for its end.
+func (s *State) AwaitsOnlyHolders() bool {
+	return s.IsClosed() && !s.IsAwaitingWitness() && len(s.progress.askedPeers) > 0
+}
+
+// IsUnlistedRow reports whether a copy with CopyStatusUnknown is parity of a stripe that no expected ledger has. No handoff can move it.
+func (s *State) IsUnlistedRow(ref protocol.CopyRef) bool {
+	return s.AwaitsOnlyHolders() && ref.Object.IsParity() && isInherited(s.ledger, ref.Transfer)
+}
+
 // IsUnasked reports whether a running recovery has not been offered the labels of peer.
 func (s *State) IsUnasked(peer protocol.PeerID) bool {
 	if !s.IsRunning() {
