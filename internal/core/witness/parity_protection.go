@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"custody/internal/core/directory"
 	"custody/internal/core/ledger/records"
 	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/reactor"
@@ -16,8 +17,8 @@ const (
 	// minHolderCount enrolled peers outside a group are needed for a new stripe. A stripe survives 8 of its 16 shards, and so few holders
 	// get them at random: the loss of one destroys 50% of its documents among two holders, 9% among three, and 2% among four.
 	minHolderCount = 4
-	// minPresentHolderCount of them must be present: the encoder, and two that each take at most half of the stripe from it.
-	minPresentHolderCount = 3
+	// minPresentHolderCount of them must be present.
+	minPresentHolderCount = directory.MinPresentHolderCount
 )
 
 func (c leaderContext) hasEnoughHolders() bool {

@@ -34,9 +34,9 @@ type Upgrade struct {
 	// which an earlier release has not recorded. See journal/seats.md.
 	KeepsWitnessCount bool `json:"-"`
 
-	reachablePeers    []protocol.PeerID // In service.
-	requiredPeerCount int
-	movedByteCount    int64 // On OutdatedPeers.
+	reachablePeers                    []protocol.PeerID // In service.
+	witnessCount, requiredHolderCount int
+	movedByteCount                    int64 // On OutdatedPeers.
 	// keptByteCount and storage are the load and the storage of the upgraded peers that accept copies. Stores count parity as load.
 	keptByteCount, storage float64
 }
@@ -58,7 +58,11 @@ func (a *Admin) PlanUpgrade(ctx context.Context) (*Upgrade, error) {
 func (s *Survey) planUpgrade() *Upgrade {
 	upgrade := &Upgrade{
 		FormatVersion: protocol.NewestFormat, OutdatedPeers: []Peer{}, PendingGroupCount: countPendingGroups(s.Groups, protocol.NewestFormat),
-		requiredPeerCount: s.witnessCount + minHolderCount,
+		witnessCount: s.witnessCount, requiredHolderCount: minHolderCount,
+	}
+	// The outdated peers stay enrolled, so stores wait for parity that only the upgraded ones can hold.
+	if enrolledCount := len(s.listPeers(func(peer *Peer) bool { return !peer.State.IsRetired() })); s.Status.Parity == ParityOn && directory.PromisesProtection(enrolledCount-s.witnessCount) {
+		upgrade.requiredHolderCount = directory.MinPresentHolderCount
 	}
 	for _, peer := range s.Peers {
 		if peer.IsReachable && !peer.State.IsRetired() {
@@ -92,9 +96,9 @@ func (u *Upgrade) CheckFeasibility() error {
 	switch {
 	case len(u.OutdatedPeers) == 0:
 		return nil
-	case u.ReadyPeerCount < u.requiredPeerCount:
+	case u.ReadyPeerCount < u.witnessCount+u.requiredHolderCount:
 		return fmt.Errorf("%w: %d upgraded peers are dialable and in service, expected at least %d, because each group needs its witnesses and %d other holders",
-			ErrTooFewUpgradedPeers, u.ReadyPeerCount, u.requiredPeerCount, minHolderCount)
+			ErrTooFewUpgradedPeers, u.ReadyPeerCount, u.witnessCount+u.requiredHolderCount, u.requiredHolderCount)
 	case space < float64(u.movedByteCount):
 		return fmt.Errorf("%w: they have space for %s within the two thirds of their storage that stores may fill, and the others hold %s",
 			ErrTooFewUpgradedPeers, units.Size(space), units.Size(u.movedByteCount))

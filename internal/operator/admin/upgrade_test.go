@@ -38,3 +38,19 @@ func TestUpgradeNeedsEnoughUpgradedPeers(t *testing.T) {
 		}
 	}
 }
+
+func TestUpgradeNeedsTheHoldersOfAStripeWhereStoresAwaitParity(t *testing.T) {
+	ready := Peer{Address: "a.invalid:1", State: StateActive, IsDialable: true, FormatVersion: protocol.NewestFormat, availableByteCount: 16}
+	outdated := Peer{Address: "b.invalid:1", State: StateActive, FormatVersion: protocol.FormatVersioned}
+	for _, testCase := range []struct {
+		parity                    Parity
+		readyCount, outdatedCount int
+		isFeasible                bool
+	}{{ParityOn, 7, 5, false}, {ParityOn, 8, 4, true}, {ParityOff, 7, 5, true}, {ParityOn, 7, 3, true}} {
+		survey := &Survey{witnessCount: 5, Peers: slices.Concat(slices.Repeat([]Peer{ready}, testCase.readyCount), slices.Repeat([]Peer{outdated}, testCase.outdatedCount))}
+		survey.Status.Parity = testCase.parity
+		if err := survey.planUpgrade().CheckFeasibility(); (err == nil) != testCase.isFeasible {
+			t.Errorf("%+v: the error is %v", testCase, err)
+		}
+	}
+}
