@@ -89,7 +89,11 @@ func (c *Client) NewUnconfirmedBulkWriter(ctx context.Context) *BulkWriter {
 // done runs exactly once with the result that Client.Put would return, possibly on another
 // goroutine, and must not call the BulkWriter. If a name is put twice before Flush, either may win.
 func (b *BulkWriter) Put(name string, body io.Reader, options PutOptions, done func(Info, error)) {
+	rewindBody := newRewinder(body)
 	object, weight, err := b.sealDocument(name, body, &options)
+	if mayResendChunks(err, rewindBody) {
+		object, weight, err = b.sealDocument(name, body, &options)
+	}
 	if err != nil {
 		done(Info{}, wrapError("put", name, err))
 		return

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -46,7 +47,7 @@ func (c *Client) BeginUpload(ctx context.Context, name string) (*Upload, error) 
 	return u, nil
 }
 
-// PutPart reads body to its end, and returns once its chunks are durable. Complete removes the parts that it does not use.
+// PutPart reads body to its end, and returns once each chunk has one durable copy; Complete waits for their parity. It removes the parts that it does not use.
 func (u *Upload) PutPart(ctx context.Context, body io.Reader) (part Part, err error) {
 	part.entries, err = u.chunks.storeChunks(ctx, body, nil)
 	for _, entry := range part.entries {
@@ -91,6 +92,30 @@ func (u *Upload) appendParts(ctx context.Context, parts []Part, observer io.Writ
 		onPartEnd()
 	}
 	return nil
+}
+
+// FindUnreadableParts returns the indexes of the parts that must be put again, because a chunk can be neither read nor decoded.
+// It returns none if it cannot tell.
+func (u *Upload) FindUnreadableParts(ctx context.Context, parts []Part) (indexes []int) {
+	c := u.chunks.client
+	listed, _, err := c.listChunks(ctx, u.chunks.command.Upload)
+	chunks, checker := make([]*Record, len(listed)), c.NewCopyChecker(ctx)
+	for index := range listed {
+		chunks[index] = new(c.describeCustody(u.chunks.document.name, &listed[index]))
+	}
+	if checker.CheckRecords(chunks); cmp.Or(err, c.checkActive(ctx), checker.getLinkError()) != nil {
+		return nil
+	}
+	isUnreadable := map[protocol.ChunkIndex]bool{}
+	for _, chunk := range chunks {
+		isUnreadable[chunk.ObjectID.GetChunkIndex()] = chunk.Damage != CodeOK
+	}
+	for index, part := range parts {
+		if slices.ContainsFunc(part.entries, func(entry sealing.ManifestEntry) bool { return isUnreadable[entry.Index] }) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // ResetParts undoes every AppendParts.

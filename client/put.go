@@ -89,6 +89,11 @@ func newRewinder(body io.Reader) func() error {
 	}
 }
 
+// mayResendChunks rewinds the body if err is the loss of a new chunk. rewindBody may be nil.
+func mayResendChunks(err error, rewindBody func() error) bool {
+	return errors.Is(err, errChunksLost) && rewindBody != nil && rewindBody() == nil
+}
+
 type objectSealer func(*PutOptions) (*sealedObject, error)
 
 // storeObject runs sealObject unless the token was applied. Unless rewindBody is nil, it runs both again to replace a lost copy.
@@ -109,7 +114,7 @@ func (c *Client) storeObject(ctx context.Context, name string, options *PutOptio
 		return c.confirmStore(ctx, token.store, true, restoreVersion)
 	}
 	object, err := sealObject(options)
-	if errors.Is(err, errChunksLost) && rewindBody != nil && rewindBody() == nil {
+	if mayResendChunks(err, rewindBody) {
 		object, err = sealObject(options)
 	}
 	if err != nil {

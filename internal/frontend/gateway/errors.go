@@ -50,6 +50,7 @@ var errorCodes = []struct {
 	{client.ErrTooLarge, gofakes3.ErrEntityTooLarge},
 	{client.ErrInvalid, gofakes3.ErrInvalidArgument},
 	{staging.ErrUnknownUpload, gofakes3.ErrNoSuchUpload},
+	{staging.ErrLostPart, gofakes3.ErrInvalidPart},
 	{staging.ErrTooLarge, gofakes3.ErrEntityTooLarge},
 	{staging.ErrFull, errServiceUnavailable},
 	{listing.ErrTooLarge, errListingTooLarge},

@@ -82,6 +82,23 @@ func TestLargeMultipartUploadStoresItsPartsAsChunks(t *testing.T) {
 	harness.WaitForChunkCount(cluster, largeChunkCount+3)
 }
 
+func TestCompletionNamesAPartWhoseChunkIsLost(t *testing.T) {
+	t.Parallel()
+	cluster, gateway := harness.StartGatewayWithBucket(t, testcluster.Options{GroupCount: 1, PausesRotation: true}, "--timeout", "10s")
+	gateway.StoreObject(t, "/bucket/video", "old")
+	parts, uploadPath := map[int]string{1: string(harness.GenerateSeededBytes(1, client.MaxUnchunkedSize+1))}, gateway.CreateUpload("/bucket/video")
+	gateway.StoreObject(t, uploadPath+"&partNumber=1", parts[1])
+	holder := harness.WaitForChunkCount(cluster, client.MaxUnchunkedSize/protocol.MaxChunkSize+1)[0].GetHolder()
+	// This completion reads the part back, so that the gateway takes an equal one for done.
+	gateway.RepeatRequest(http.MethodPost, uploadPath, formatCompletion(parts, 1), "If-None-Match: *").ExpectResult(t, http.StatusPreconditionFailed, "PreconditionFailed")
+	cluster.GetPeer(holder).Kill()
+	response := gateway.RepeatRequest(http.MethodPost, uploadPath, formatCompletion(parts, 1))
+	harness.ExpectOutputText(t, response.ExpectResult(t, http.StatusBadRequest, "InvalidPart").Body, "parts [1]")
+	gateway.StoreObject(t, uploadPath+"&partNumber=1", parts[1])
+	gateway.RepeatRequest(http.MethodPost, uploadPath, formatCompletion(parts, 1)).ExpectResult(t, http.StatusOK, "")
+	gateway.RepeatRequest(http.MethodGet, "/bucket/video", "").ExpectBody(t, parts[1])
+}
+
 func TestVideoPassesUnderRotationAndKills(t *testing.T) {
 	if *videoSize == 0 {
 		t.Skip("it needs -video-size")

@@ -258,6 +258,19 @@ func TestPutOfALargeFileSendsALostChunkAgain(t *testing.T) {
 	a.expectSurvival("bucket/video", contents, a.GetHolder("bucket/video"))
 }
 
+func TestImportOfALargeFileSendsALostChunkAgain(t *testing.T) {
+	t.Parallel()
+	const chunkCount = 17
+	a, contents := startConfirmationArchive(t), harness.GenerateSeededBytes(1, client.MaxUnchunkedSize+1)
+	directory := filepath.Dir(harness.WriteInputFile(t, "video", string(contents)))
+	unblock, command := a.blockParity(), a.NewCommand("import", directory, "bucket", "--timeout", "10s")
+	testassert.RequireNoError(t, command.Start())
+	a.GetPeer(harness.WaitForChunkCount(a.Cluster, chunkCount)[0].GetHolder()).Kill()
+	unblock()
+	command.WaitForOutput().ExpectExitCode(0)
+	a.expectSurvival("bucket/video", contents, a.GetHolder("bucket/video"))
+}
+
 func TestLargeDocumentIsStoredAgainIfItsManifestIsLost(t *testing.T) {
 	t.Parallel()
 	a, options := startUnfinalizedArchive(t), chunkedOptions

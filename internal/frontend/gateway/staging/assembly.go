@@ -1,8 +1,10 @@
 package staging
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -13,6 +15,9 @@ import (
 
 // maxFollowedPartCount bounds the parts of one step in the background, for which a completion with other parts must wait.
 const maxFollowedPartCount = 16
+
+// ErrLostPart is matched by the error of a completion that cannot succeed until a part is uploaded again, or its holder returns.
+var ErrLostPart = errors.New("a holder has failed before parity protected its chunk")
 
 // Observer receives the bytes of consecutive parts.
 type Observer interface {
@@ -126,11 +131,34 @@ func (u *Upload) CompleteChunks(parts []Part, checksumName string, complete func
 	a := u.assembly.Load()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if err := u.appendParts(a, parts, checksumName); err != nil {
+	err := u.appendParts(a, parts, checksumName)
+	if err == nil {
+		a.isCompleted = true
+		err = complete(a.chunks, a.observer)
+	}
+	if code := client.GetCode(err); !errors.Is(err, client.ErrRefused) || code != client.CodeHolderUnreachable && !client.IsLoss(code) {
 		return err
 	}
-	a.isCompleted = true
-	return complete(a.chunks, a.observer)
+	u.resetAssembly(a, checksumName) // The next completion then stores the parts of the file again, and takes no repeated part for appended.
+	return cmp.Or(u.checkStoredParts(a, parts), err)
+}
+
+// checkStoredParts returns an error that matches ErrLostPart if only the S3 client can replace some of parts.
+func (u *Upload) checkStoredParts(a *assembly, parts []Part) error {
+	stored := make([]client.Part, len(parts))
+	for index, part := range parts {
+		if part.stored != nil {
+			stored[index] = *part.stored
+		}
+	}
+	var numbers []int
+	for _, index := range a.chunks.FindUnreadableParts(u.ctx, stored) {
+		numbers = append(numbers, parts[index].Number)
+	}
+	if len(numbers) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: upload the parts %v again", ErrLostPart, numbers)
 }
 
 // isUnchunkable reports whether err of getAssembly means that this archive or profile needs the parts on the disk.
