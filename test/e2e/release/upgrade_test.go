@@ -78,7 +78,7 @@ func TestFinalizeBesideLateUpgraders(t *testing.T) {
 
 	restartWithBinary(c, "", upgraded[:4]...)
 	refusal := c.RunCommand("upgrade", "finalize").ExpectExitCode(4)
-	harness.ExpectOutputText(t, refusal.Stderr, "4 upgraded peers are dialable and in service, expected at least 5", late[0].ID.String())
+	harness.ExpectOutputText(t, refusal.Stderr, "4 upgraded peers are dialable and in service, expected at least 6", late[0].ID.String())
 	restartWithBinary(c, "", upgraded[4:]...)
 	plan := harness.RunReportCommand[admin.Upgrade](t, c, 0, "upgrade", "finalize", "--dry-run")
 	if !plan.IsDryRun || plan.ReadyPeerCount != len(upgraded) || len(plan.OutdatedPeers) != len(late) || plan.PendingGroupCount != 4 {
