@@ -115,7 +115,9 @@ func (c *Client) sealAmbiguousName(object target) protocol.SealedName {
 func (w *write) compareDeposit(ctx context.Context) {
 	c, object := w.client, w.client.resolveName(w.info.Name)
 	sealed, err := c.fetchRecord(ctx, object)
-	if err != nil {
+	if GetCode(err) == CodeNotFound { // It was deleted after the denial, which stands.
+		return
+	} else if err != nil {
 		w.err = classifyError(GetCode(err), err, "the document exists, and cannot be compared")
 		return
 	}

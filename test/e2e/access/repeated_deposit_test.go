@@ -1,6 +1,8 @@
 package access
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -49,5 +51,22 @@ func TestDepositorRepeatsAnImportOnlyWhileItsDocumentIsDecodable(t *testing.T) {
 	harness.KillEachPeer(slices.DeleteFunc(harness.ListNonWitnesses(cluster), func(peer *testcluster.Peer) bool { return peer == holder }))
 	if output := cluster.RunCommand(append(arguments, "--timeout", "5s")...); output.ExitCode == 0 {
 		t.Errorf("the import succeeds without any holder of a shard: %s", output.Stdout)
+	}
+}
+
+func TestDepositBesideADeleteNeverReportsAnAbsence(t *testing.T) {
+	t.Parallel()
+	cluster := startCollectionCluster(t)
+	harness.CreateCollection(t, cluster, "letters")
+	depositor := cluster.OpenClient(harness.InviteToCollections(t, cluster, protocol.RoleDepositor, "letters").Path, client.Options{})
+	writer := cluster.OpenClient(cluster.GetAdminProfilePath(), client.Options{})
+	for index := range 100 {
+		name, deleted := fmt.Sprint("letters/", index), make(chan error)
+		testassert.RequireValue(harness.PutText(t.Context(), writer, name, "first", client.PutOptions{}))
+		go func() { deleted <- writer.Delete(t.Context(), name, client.DeleteOptions{}) }()
+		_, err := harness.PutText(t.Context(), depositor, name, "second", client.PutOptions{})
+		if <-deleted; errors.Is(err, client.ErrNotFound) {
+			t.Fatalf("the deposit returned %v, expected a success or a denial", err)
+		}
 	}
 }
