@@ -43,10 +43,10 @@ type chunkedUpload struct {
 	stopRenewal context.CancelFunc
 	nextIndex   atomic.Int64
 	storedCount atomic.Int64
-	// generation is that of every chunk. The group refuses a manifest of earlier ones, so a rotation ends the upload.
-	generation KeyGeneration
 
 	mutex sync.Mutex
+	// generation is that of every chunk, or zero before the first. The group refuses a manifest of earlier ones, so a rotation then ends the upload.
+	generation KeyGeneration
 	// resumed has the intact chunks of an earlier attempt that this one has not used yet. Each key has Index 0.
 	resumed map[sealing.ManifestEntry][]protocol.ChunkIndex
 }
@@ -68,7 +68,9 @@ func (c *Client) openUpload(ctx context.Context, document target, options *PutOp
 	if err := u.requestUpload(ctx); err != nil {
 		return nil, addContextError(ctx, err)
 	}
-	u.generation = c.keys.SelectByID(document.id).GetGeneration()
+	if len(u.resumed) > 0 {
+		u.generation = c.keys.SelectByID(document.id).GetGeneration()
+	}
 	var renewalContext context.Context
 	renewalContext, u.stopRenewal = context.WithCancel(c.lifetime)
 	go u.renewUpload(renewalContext)
@@ -244,8 +246,10 @@ func (u *chunkedUpload) storeChunk(ctx context.Context, buffer *sealing.ChunkBuf
 			wasStarved, err = c.storeChunkInTurn(ctx, chunk, onSent)
 		}
 		switch code := GetCode(err); {
-		case errors.Is(err, operation.ErrKeyRotated), err == nil && chunk.header.Attributes.KeyGeneration != u.generation:
-			keys.AwaitGeneration(u.generation + 1) // A repetition then has the new key.
+		case errors.Is(err, operation.ErrKeyRotated), err == nil && !u.pinGeneration(chunk.header.Attributes.KeyGeneration):
+			if err != nil {
+				keys.AwaitGeneration(chunk.header.Attributes.KeyGeneration + 1) // A repetition then has the new key.
+			}
 			return operation.ErrKeyRotated
 		case err == nil:
 			u.storedCount.Add(1)
@@ -261,6 +265,14 @@ func (u *chunkedUpload) storeChunk(ctx context.Context, buffer *sealing.ChunkBuf
 			return err
 		}
 	}
+}
+
+// pinGeneration reports whether a stored chunk has the generation of all others.
+func (u *chunkedUpload) pinGeneration(generation KeyGeneration) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.generation = cmp.Or(u.generation, generation)
+	return u.generation == generation
 }
 
 // storeChunkInTurn is storeChunkObject within the client's chunkWindow. wasStarved means that the other chunks may have caused err.

@@ -217,3 +217,18 @@ func TestKeyRotationFirstLearnsTheOrdersOfOtherAdministrators(t *testing.T) {
 		}
 	})
 }
+
+func TestUploadWithoutAChunkOutlastsAKeyRotation(t *testing.T) {
+	t.Parallel()
+	cluster, writer, _ := startWithLetter(t)
+	upload := testassert.RequireValue(writer.BeginUpload(t.Context(), "letters/video"))
+	cluster.RunCommand(rotationArguments...).ExpectExitCode(0)
+	var part client.Part
+	cluster.WaitUntil("the part is stored under the new key", func(ctx context.Context) (err error) {
+		part, err = upload.PutPart(ctx, bytes.NewReader([]byte("frames")))
+		return err
+	})
+	testassert.RequireNoError(t, upload.AppendParts(t.Context(), []client.Part{part}, io.Discard, func() {}))
+	testassert.RequireValue(upload.Complete(t.Context(), client.PutOptions{}))
+	harness.ExpectWithClient(t, writer, testcluster.Documents{"letters/video": []byte("frames")})
+}
