@@ -107,6 +107,8 @@ func Import(ctx context.Context, archive *client.Client, options ImportOptions, 
 	err = job.importItems(ctx, partitions, job.selectRemainingItem)
 	if err == nil && !options.NoWait {
 		err = job.awaitProtection(ctx, partitions)
+	} else if err == nil && archive.UsesParity() {
+		tracker.reportWarning("a new document has only one copy until parity protects it, so keep the originals until an import without --no-wait, or 'custody verify --against', succeeds")
 	}
 	if err == nil {
 		job.detectConcurrentBags(ctx)

@@ -32,6 +32,8 @@ type verifier struct {
 	VerifyOptions
 	archive *client.Client
 	tracker *Tracker
+	// waiter has the compared documents that have only one copy. It is nil without a comparison, or without parity.
+	waiter *client.ProtectionWaiter
 
 	// The following fields are empty without Directory.
 	listed      map[client.ObjectID]bool
@@ -55,6 +57,9 @@ func Verify(ctx context.Context, archive *client.Client, options VerifyOptions, 
 		VerifyOptions: options, archive: archive, tracker: tracker,
 		listed: map[client.ObjectID]bool{}, directories: map[string]bool{}, spellings: newSpellingIndex(options.Directory, options.Prefix),
 	}
+	if (job.Directory != "" || job.Manifest != nil) && archive.UsesParity() {
+		job.waiter = archive.NewProtectionWaiter()
+	}
 	ctx, stopJob := context.WithCancelCause(ctx)
 	defer stopJob(nil)
 	readDocuments := job.readDocuments
@@ -69,8 +74,36 @@ func Verify(ctx context.Context, archive *client.Client, options VerifyOptions, 
 		tracker.recordSuccess(OutcomeExtra, info.(client.Info).Size)
 	}
 	err = cmp.Or(context.Cause(ctx), err, tracker.checkOutcomes(ctx))
-	tracker.isPartial.Store(err != nil)
-	return err
+	if tracker.isPartial.Store(err != nil); err != nil {
+		return err
+	}
+	return job.awaitProtection(ctx)
+}
+
+func (j *verifier) addAwaitedVersion(record client.Record) {
+	if j.waiter != nil && record.DependsOnItsCopy() {
+		j.waiter.Add(record.Info)
+	}
+}
+
+// awaitProtection precedes the success of a comparison, after which the user may delete the originals.
+// A bulk load publishes new names before their parity, and the tool that finishes an interrupted one may skip them.
+func (j *verifier) awaitProtection(ctx context.Context) error {
+	summary := j.tracker.GetSummary()
+	if j.waiter == nil || summary.Counts[OutcomeUnchanged]+summary.Counts[OutcomeExtra]+summary.Counts[OutcomeSkippedLink] < summary.FoundCount {
+		return nil
+	}
+	j.tracker.waiter.Store(j.waiter)
+	stranded, err := j.waiter.Wait(ctx)
+	switch {
+	case len(stranded) > 0:
+		err = protocol.NewError(client.CodeHolderUnreachable, "%d of their holders have failed since the read", len(stranded))
+	case err == nil, errors.Is(err, client.ErrNoParity): // Each write has warned of that.
+		return nil
+	case client.GetCode(err) == client.CodeDenied:
+		err = protocol.NewError(client.CodeOverloaded, "only a profile that may store can request their parity at once")
+	}
+	return fmt.Errorf("%d documents are intact, but have only one copy, so keep the originals and run the command again: %w", j.waiter.GetPendingCount()+int64(len(stranded)), err)
 }
 
 // listRecords also lists the other spellings of the prefix, below which an import finds the documents of its files too.
@@ -100,6 +133,7 @@ func (j *verifier) readDocuments(ctx context.Context, bulk *bulkDownloader) erro
 		j.tracker.foundCount.Add(1)
 		if j.Directory != "" {
 			j.addListedDocument(record.Info)
+			j.addAwaitedVersion(record)
 		}
 		bulk.queueRead(ctx, record, (*client.Reader).Verify, func(ctx context.Context, info client.Info, err error) {
 			_, relative := splitName(info.Name, j.Prefix)

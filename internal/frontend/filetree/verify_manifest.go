@@ -46,6 +46,7 @@ func (j *verifier) compareWithManifest(ctx context.Context, bulk *bulkDownloader
 			j.tracker.recordSuccess(OutcomeExtra, 0)
 			continue
 		}
+		j.addAwaitedVersion(record)
 		var checker *fixity.Checker
 		var deposit *client.Deposit
 		bulk.queueRead(ctx, record, func(reader *client.Reader) (err error) {

@@ -65,7 +65,7 @@ func TestDepositBesideADeleteNeverReportsAnAbsence(t *testing.T) {
 		testassert.RequireValue(harness.PutText(t.Context(), writer, name, "first", client.PutOptions{}))
 		go func() { deleted <- writer.Delete(t.Context(), name, client.DeleteOptions{}) }()
 		_, err := harness.PutText(t.Context(), depositor, name, "second", client.PutOptions{})
-		if <-deleted; errors.Is(err, client.ErrNotFound) {
+		if testassert.RequireNoError(t, <-deleted); errors.Is(err, client.ErrNotFound) {
 			t.Fatalf("the deposit returned %v, expected a success or a denial", err)
 		}
 	}

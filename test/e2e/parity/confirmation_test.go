@@ -3,6 +3,7 @@ package parity
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -351,6 +352,22 @@ func TestRetryDoesNotTakeAnUnprotectedVersionForConfirmed(t *testing.T) {
 			t.Errorf("%s has the record %+v, expected the protected version %d", name, record, versions[name])
 		}
 	}
+}
+
+func TestVerifyAgainstOriginalsAwaitsParity(t *testing.T) {
+	t.Parallel()
+	a, directory := startConfirmationArchive(t), filepath.Dir(harness.WriteInputFile(t, "letter", letterText))
+	unblock, readerPath := a.blockParity(), harness.InviteProfile(t, a.Cluster, "reader").Path
+	harness.ExpectOutputText(t, a.RunCommand("import", directory, "bucket/box", "--no-wait").ExpectExitCode(0).Stderr, "keep the originals")
+	checksumPath := harness.WriteInputFile(t, "SHA256SUMS", fmt.Sprintf("%x  letter\n", sha256.Sum256([]byte(letterText))))
+	for _, comparison := range [][]string{{"--against", directory}, {"--manifest", checksumPath}} {
+		output := a.RunCommand(append([]string{"verify", "bucket/box", "--profile", readerPath}, comparison...)...)
+		harness.ExpectOutputText(t, output.ExpectExitCode(4).Stderr, "1 documents", "keep the originals")
+	}
+	a.RunCommand("verify", "bucket/box").ExpectExitCode(0)
+	unblock()
+	a.RunCommand("verify", "bucket/box", "--against", directory).ExpectExitCode(0)
+	a.expectSurvival("bucket/box/letter", []byte(letterText), a.GetHolder("bucket/box/letter"))
 }
 
 func TestRcloneMoveKeepsTheSourceOfAnEqualButUnprotectedDocument(t *testing.T) {
