@@ -2770,8 +2770,8 @@ func (z *ColumnRef) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ColumnRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.Transfer))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Columns)))
@@ -2784,6 +2784,7 @@ func (z *ColumnRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Offset)
 	o = msgp.AppendInt64(o, z.Length)
+	o = msgp.AppendBool(o, z.IsAwaited)
 	return
 }
 
@@ -2857,6 +2858,14 @@ func (z *ColumnRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsAwaited, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAwaited")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2875,7 +2884,7 @@ func (z *ColumnRequest) Msgsize() (s int) {
 	for za0001 := range z.Columns {
 		s += z.Columns[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Int64Size
+	s += msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -13450,8 +13459,8 @@ func (z *ObjectStripes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint8(o, uint8(z.Purpose))
 	o = msgp.AppendInt(o, z.ObjectCount)
@@ -13470,6 +13479,7 @@ func (z *Offer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsRepair)
 	o = msgp.AppendBool(o, z.IsUrgent)
 	o = msgp.AppendUint16(o, uint16(z.Collection))
+	o = msgp.AppendBool(o, z.IsAwaited)
 	return
 }
 
@@ -13644,6 +13654,14 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsAwaited, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAwaited")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13658,7 +13676,7 @@ func (z *Offer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Offer) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint8Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint16Size
+	s = 3 + msgp.Uint32Size + msgp.Uint8Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint16Size + msgp.BoolSize
 	return
 }
 
@@ -22411,8 +22429,8 @@ func (z StagedStore) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StartDerivation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, uint64(z.Transfer))
 	o, err = z.Work.MarshalMsg(o)
@@ -22421,6 +22439,7 @@ func (z *StartDerivation) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendDuration(o, z.DispersalDelay)
+	o = msgp.AppendBool(o, z.IsAwaited)
 	return
 }
 
@@ -22473,6 +22492,14 @@ func (z *StartDerivation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsAwaited, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAwaited")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -22487,7 +22514,7 @@ func (z *StartDerivation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StartDerivation) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + z.Work.Msgsize() + msgp.DurationSize
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + z.Work.Msgsize() + msgp.DurationSize + msgp.BoolSize
 	return
 }
 

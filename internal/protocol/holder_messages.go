@@ -39,6 +39,8 @@ type Offer struct {
 	// IsRepair marks a derivation for stripes that exist, and IsUrgent one that cannot wait until the uplink has capacity, such as that of a recent store.
 	IsRepair, IsUrgent bool
 	Collection         CollectionID // As in BatchClass.
+	// IsAwaited marks a derivation for which a single write or delete waits. It queues behind no other kind of derivation.
+	IsAwaited bool
 }
 
 // GetClass returns the class of the offered objects, without their slots.

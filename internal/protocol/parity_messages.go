@@ -144,6 +144,7 @@ type StartDerivation struct {
 	Work Derivation
 	// DispersalDelay is the time for which the outputs should wait on the encoder, to share their handoffs with those of further derivations.
 	DispersalDelay time.Duration
+	IsAwaited      bool // As in Offer.
 }
 
 // GetDerivation returns the Derivation of a pending transfer to its encoder, after a ReadIndex round. An ended one has CodeSuperseded.
@@ -173,11 +174,12 @@ type ColumnRef struct {
 // ColumnRequest opens reads of shards on a data connection. Each of Columns gets, in order, an Error,
 // or a ColumnHeader and its bytes. A member is sent as its column, and never as its sealed bytes.
 type ColumnRequest struct {
-	Group    GroupID
-	Transfer TransferID  // The derivation of a peer. It is zero for a client.
-	Columns  []ColumnRef // At most MaxBatchCount.
-	Offset   int64       // Within each shard; clamped to its length.
-	Length   int64       // Negative means to the end; clamped likewise.
+	Group     GroupID
+	Transfer  TransferID  // The derivation of a peer. It is zero for a client.
+	Columns   []ColumnRef // At most MaxBatchCount.
+	Offset    int64       // Within each shard; clamped to its length.
+	Length    int64       // Negative means to the end; clamped likewise.
+	IsAwaited bool        // That of the derivation's Offer.
 }
 
 // ColumnHeader names the majority-confirmed holder of a shard. If that is the answering peer, Length bytes follow.

@@ -178,7 +178,7 @@ var holderMutations = []mutation{
 	},
 	{
 		name: "encoder changes a source within a stripe", file: "core/holder/derivation_sources.go", tests: "LongStripeStartsAgain",
-		original: "j.sources, j.offset = chooseSources(j.shards, j.getSourceCount()), 0", replacement: "j.sources = chooseSources(j.shards, j.getSourceCount())",
+		original: "j.sources, j.offset = j.chooseSources(), 0", replacement: "j.sources = j.chooseSources()",
 	},
 	{
 		name: "encoder prefers members to parity", file: "core/holder/derivation_sources.go", tests: "FillSpreadsNoWrongRow",

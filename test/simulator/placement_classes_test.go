@@ -401,22 +401,33 @@ func TestEachClassHasItsOwnCollector(t *testing.T) {
 	})
 }
 
-func TestKnownIssueImportOnHomeLinksStarvesWrites(t *testing.T) {
+func TestWritesOvertakeTheParityOfAnImportOnHomeLinks(t *testing.T) {
 	t.Parallel()
 	testassert.SkipIfShort(t)
-	const writeCount = 10
+	const burstCount, writeCount, writeInterval = 10, 130, 500 * time.Millisecond
 	size := createHomeShape(0.6)
 	size.Parity, size.groupCount = true, 9
-	var violation error
 	runOneSeed(t, size, func(c *cluster) {
 		c.importDocuments()
 		var operations []*operation
-		c.runOperations(writeCount, func(cl *client, index int, done func()) {
-			operations = append(operations, cl.storeObjects(c.objects[index:index+1], homeDocumentSize, false, done)...)
-		})
-		if failed := slices.DeleteFunc(operations, func(op *operation) bool { return op.result == resultOK }); len(failed) > 0 {
-			violation = fmt.Errorf("%d of %d overwrites have failed, expected none", len(failed), writeCount)
+		var longest time.Duration
+		writeObject := func(cl *client, index int, done func()) {
+			startedAt := c.GetNow()
+			operations = append(operations, cl.storeObjects(c.objects[index:index+1], homeDocumentSize, false, func() {
+				longest = max(longest, c.GetNow()-startedAt)
+				done()
+			})...)
 		}
+		c.runOperations(burstCount, writeObject)
+		// Later overwrites meet the import's stripes in every state.
+		for index := burstCount; index < writeCount; index++ {
+			cl := c.clients[index%len(c.clients)]
+			cl.process.Run(func() { writeObject(cl, index*len(c.objects)/writeCount+index%c.groupCount, func() {}) })
+			c.RunFor(writeInterval)
+		}
+		c.RunFor(operationTimeout)
+		failed := slices.DeleteFunc(operations, func(op *operation) bool { return op.result == resultOK })
+		t.Logf("the longest overwrite took %s", longest)
+		c.assertTrue(len(failed) == 0, "%d of %d overwrites have failed, expected none", len(failed), writeCount)
 	})
-	testassert.ExpectKnownIssue(t, violation)
 }

@@ -58,6 +58,8 @@ type holdState struct {
 	isDisplaced bool
 	// awaitsOutputs marks the output of a derivation that is not displaced yet, because those of further ones will share its handoffs.
 	awaitsOutputs bool
+	// isAwaited marks the output of a fill, for whose handoff a write waits.
+	isAwaited bool
 }
 
 func newBatchPolicy(peer *localPeer, inventory *Inventory, link *bandwidth.Link) *batchPolicy {

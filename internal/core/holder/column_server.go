@@ -19,6 +19,9 @@ func (s *ReadServer) ServeColumns(requester protocol.Caller, request *protocol.C
 	}
 	query := &protocol.ConfirmColumns{Requester: requester, Transfer: request.Transfer, Columns: request.Columns}
 	s.confirmColumns(request.Group, query, nil, func(confirmations []confirmation) {
+		for index := range confirmations {
+			confirmations[index].isForDerivation, confirmations[index].isAwaited = request.Transfer != 0, request.IsAwaited
+		}
 		s.answerInOrder(reads, confirmations, respond, func() { s.limiter.releaseSlot(slot) })
 	})
 	return nil
@@ -63,7 +66,6 @@ func (s *ReadServer) confirmColumns(id protocol.GroupID, query *protocol.Confirm
 				confirmed.err = protocol.NewError(protocol.CodeSuperseded, "the copy of object %s is moving", query.Columns[index].Object)
 			}
 			confirmations[index] = confirmed
-			confirmations[index].isForDerivation = query.Transfer != 0
 		}
 		done(confirmations)
 	})

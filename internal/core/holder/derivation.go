@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxDerivationCount bounds the derivations of one encoder. Each has a window of sources and its write buffers in memory, about 12 MiB.
+	// maxDerivationCount bounds the derivations of one encoder, and separately its awaited ones. Each has a window of sources and its write buffers in memory, about 12 MiB.
 	maxDerivationCount = 4
 	// maxFetchCount bounds the connections of one derivation. A stripe has at most so many holders.
 	maxFetchCount = protocol.SlotCount
@@ -37,10 +37,11 @@ var sourceRetryDelays = reactor.Backoff{Min: 50 * time.Millisecond, Max: 5 * tim
 // Columns, member keys and decoded members stay in memory (E2): only the outputs reach the disk.
 type derivation struct {
 	*localPeer
-	streamer Streamer
-	group    protocol.GroupID
-	transfer protocol.TransferID
-	allJobs  []protocol.DerivationJob
+	streamer  Streamer
+	group     protocol.GroupID
+	transfer  protocol.TransferID
+	allJobs   []protocol.DerivationJob
+	isAwaited bool // See protocol.Offer.IsAwaited.
 
 	writer            DerivationWriter // Nil until ReceiveBytes.
 	jobs              []*stripeJob     // Those that had not ended at the start of the round.
@@ -62,9 +63,14 @@ type derivation struct {
 }
 
 func newDerivation(peer *localPeer, streamer Streamer, start *protocol.StartDerivation, jobs []protocol.DerivationJob) *derivation {
-	d := &derivation{localPeer: peer, streamer: streamer, group: start.Group, transfer: start.Transfer, allJobs: jobs}
+	d := &derivation{localPeer: peer, streamer: streamer, group: start.Group, transfer: start.Transfer, allJobs: jobs, isAwaited: start.IsAwaited}
 	d.retryTimer = peer.reactor.NewTimer(d.startRound)
 	return d
+}
+
+// isAwaitedFill reports whether a write waits until the outputs have left this peer. A new stripe protects its members before that.
+func (d *derivation) isAwaitedFill() bool {
+	return d.isAwaited && slices.ContainsFunc(d.allJobs[0].Stripe.Shards, func(shard protocol.ShardLocation) bool { return shard.Label.Object.IsParity() })
 }
 
 func (d *derivation) beginDiskWait() { d.isAwaitingDisk, d.diskStartedAt = true, d.reactor.GetNow() }
@@ -79,6 +85,7 @@ func (d *derivation) ReceiveBytes(done func(verified []protocol.Label, err error
 	d.writer = d.streamer.CreateDerivationWriter(d.group, d.transfer, d.allJobs)
 	for index := range d.allJobs {
 		d.jobs = append(d.jobs, newStripeJob(&d.allJobs[index], index))
+		d.jobs[index].isAwaited = d.isAwaited
 	}
 	d.beginDiskWait()
 	d.writer.ReserveSpace(func(err error) {
@@ -113,7 +120,7 @@ func (d *derivation) fetchSources(requests []*sourceRequest, done func()) {
 	startFetches = func() {
 		for ; len(waiting) > 0 && len(running) < maxFetchCount && !d.isInterrupted; waiting = waiting[1:] {
 			request := waiting[0]
-			running, request.startedAt = append(running, request), d.reactor.GetNow()
+			running, request.startedAt, request.Request.IsAwaited = append(running, request), d.reactor.GetNow(), d.isAwaited
 			var timeout *reactor.Timer
 			request.cancel = d.streamer.FetchColumns(&request.ColumnFetch, func(columns []FetchedColumn) {
 				running = slices.DeleteFunc(running, func(other *sourceRequest) bool { return other == request })

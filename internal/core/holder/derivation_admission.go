@@ -51,7 +51,7 @@ func (r *Receiver) startDerivation(leader protocol.PeerID, start *protocol.Start
 	if refusal == nil {
 		refusal = r.claimCapacity(leader, header, claimed)
 	}
-	if refusal == nil && !r.hasDerivationSlot() {
+	if refusal == nil && !r.hasDerivationSlot(start.IsAwaited) {
 		refusal = protocol.NewError(protocol.CodeOverloaded, "peer %s is running %d derivations", r.reactor.Self, maxDerivationCount)
 	}
 	if refusal != nil {
@@ -86,11 +86,11 @@ func (r *Receiver) scheduleDispersal(outputs *batch, dispersesAt reactor.Instant
 	}
 }
 
-// hasDerivationSlot reports whether the peer may start a further derivation.
-func (r *Receiver) hasDerivationSlot() bool {
+// hasDerivationSlot reports whether the peer may start a further derivation. An awaited one competes only with its own kind.
+func (r *Receiver) hasDerivationSlot(isAwaited bool) bool {
 	runningCount := 0
 	for _, incoming := range r.transfers {
-		if incoming.purpose == protocol.PurposeDerivation && incoming.isArriving() {
+		if running, isDerivation := incoming.stream.(*derivation); isDerivation && incoming.isArriving() && (running.isAwaited || !isAwaited) {
 			runningCount++
 		}
 	}

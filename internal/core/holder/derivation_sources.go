@@ -44,11 +44,12 @@ type sourceShard struct {
 // stripeJob is the progress of a derivation on one stripe.
 type stripeJob struct {
 	*protocol.DerivationJob
-	index   int
-	shards  []*sourceShard
-	sources []*sourceShard // They stay the same from the first range to the last, because a digest covers a whole shard.
-	offset  int64          // Of the next range.
-	isEnded bool
+	index     int
+	shards    []*sourceShard
+	sources   []*sourceShard // They stay the same from the first range to the last, because a digest covers a whole shard.
+	offset    int64          // Of the next range.
+	isEnded   bool
+	isAwaited bool // See protocol.Offer.IsAwaited.
 }
 
 func newStripeJob(job *protocol.DerivationJob, index int) *stripeJob {
@@ -118,7 +119,7 @@ func (j *stripeJob) updateSources() bool {
 		return true
 	}
 	previous, isRestarted := j.sources, j.offset > 0
-	j.sources, j.offset = chooseSources(j.shards, j.getSourceCount()), 0
+	j.sources, j.offset = j.chooseSources(), 0
 	for _, shard := range previous {
 		if isRestarted || !slices.Contains(j.sources, shard) {
 			shard.bytes = nil
@@ -172,12 +173,13 @@ func (j *stripeJob) hasSourcesWithout(holder protocol.PeerID) bool {
 
 func (s *sourceShard) isSlow() bool { return s.slowHolder == s.Holder && s.bytes == nil }
 
-// chooseSources returns the count shards that are most likely to arrive, or nil if fewer remain.
+// chooseSources returns the getSourceCount shards that are most likely to arrive, or nil if fewer remain.
 //
 // Parity goes before members, because the members are then decoded and compared with their digests, which checks the parity.
 // The slot decides next, so that stripes with shards in the same batches have the same holders as sources.
-func chooseSources(shards []*sourceShard, count int) []*sourceShard {
-	usable := slices.DeleteFunc(slices.Clone(shards), (*sourceShard).isExcluded)
+// An awaited job first uses as many uplinks as it can, because the rows of a new stripe often share a holder.
+func (j *stripeJob) chooseSources() []*sourceShard {
+	usable, count := slices.DeleteFunc(slices.Clone(j.shards), (*sourceShard).isExcluded), j.getSourceCount()
 	if count <= 0 || len(usable) < count {
 		return nil
 	}
@@ -185,6 +187,16 @@ func chooseSources(shards []*sourceShard, count int) []*sourceShard {
 		leftID, rightID := left.Label.Object, right.Label.Object
 		return cmp.Or(cmp.Compare(left.getCost(), right.getCost()), cmp.Compare(rightID.GetRotationKind(), leftID.GetRotationKind()), cmp.Compare(leftID.GetSlot(), rightID.GetSlot()))
 	})
+	if j.isAwaited {
+		ranks, shardCounts := map[*sourceShard]int{}, map[protocol.PeerID]int{}
+		for _, shard := range usable {
+			ranks[shard] = shardCounts[shard.Holder]
+			shardCounts[shard.Holder]++
+		}
+		slices.SortStableFunc(usable, func(left, right *sourceShard) int {
+			return cmp.Or(cmp.Compare(left.getCost(), right.getCost()), cmp.Compare(ranks[left], ranks[right]))
+		})
+	}
 	return usable[:count]
 }
 

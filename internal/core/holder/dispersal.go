@@ -136,6 +136,24 @@ func (s *Scheduler) handleDisperseShards(request reactor.Request, dispersal *pro
 			shards = append(shards, held)
 		}
 	}
+	s.startDispersals(shards)
+}
+
+// disperseAwaitedRows starts the rows that writes await before the documents and the bulk parity of a limited uplink.
+// A dispersal takes only a receiver that keeps the target, so a batch whose attempts fail continues as ordinary parity.
+func (s *Scheduler) disperseAwaitedRows(parity []*batch) {
+	var rows []*heldCopy
+	for _, b := range parity {
+		if b.hold.isAwaited && b.retry.failureCount < recurringFailureCount && b.retry.notBefore <= s.reactor.GetNow() && !b.group.contact.isBlocked && !s.isIdle(b) {
+			rows = append(rows, b.copies...)
+		}
+	}
+	if len(rows) > 0 && s.link.GetUplink() > 0 {
+		s.startDispersals(rows)
+	}
+}
+
+func (s *Scheduler) startDispersals(shards []*heldCopy) {
 	slices.SortStableFunc(shards, compareForDispersal)
 	shards = slices.Compact(shards)
 	// Rotation can keep the link full, so one dispersal does not wait for it. In an evacuation every copy is due anyway.
@@ -152,7 +170,7 @@ func compareForDispersal(left, right *heldCopy) int {
 	return cmp.Or(len(right.batch.retry.refused.belowTarget)-len(left.batch.retry.refused.belowTarget), cmp.Compare(left.batch.transfer, right.batch.transfer))
 }
 
-// planDispersal returns the handoff of those of shards that have the placement class of the first, as far as they fit.
+// planDispersal returns the handoff of those of shards that have the group and the placement class of the first, as far as they fit.
 func (p *batchPolicy) planDispersal(shards []*heldCopy) *handoff {
 	head := shards[0]
 	outgoing := &handoff{
@@ -161,7 +179,7 @@ func (p *batchPolicy) planDispersal(shards []*heldCopy) *handoff {
 	}
 	for _, held := range shards {
 		fits := len(outgoing.copies) < protocol.MaxBatchCount && outgoing.size+held.label.Size <= p.getSizeLimit(head.batch)
-		if held == head || fits && p.settings.GetBatchClass(held.label.Object) == outgoing.class {
+		if held == head || fits && held.batch.group == outgoing.group && p.settings.GetBatchClass(held.label.Object) == outgoing.class {
 			outgoing.addCopy(held)
 		}
 	}

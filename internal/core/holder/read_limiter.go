@@ -22,16 +22,20 @@ const (
 type readSlot uint8
 
 const (
-	slotRead       readSlot = iota
-	slotBatch               // So that batches take no slot from single reads.
-	slotLargeBody           // So that slow readers cannot occupy all buffers.
-	slotDerivation          // So that repair and reads cannot keep each other out.
+	slotRead              readSlot = iota
+	slotBatch                      // So that batches take no slot from single reads.
+	slotLargeBody                  // So that slow readers cannot occupy all buffers.
+	slotDerivation                 // So that repair and reads cannot keep each other out.
+	slotAwaitedDerivation          // So that a write does not wait for bulk parity.
 )
 
 var readSlotLimits = [...]struct {
 	count       int
 	description string
-}{slotRead: {1024, "reads"}, slotBatch: {16, "read batches"}, slotLargeBody: {128, "large reads"}, slotDerivation: {128, "derivations"}}
+}{
+	slotRead: {1024, "reads"}, slotBatch: {16, "read batches"}, slotLargeBody: {128, "large reads"},
+	slotDerivation: {128, "derivations"}, slotAwaitedDerivation: {128, "awaited derivations"},
+}
 
 // readLimiter decides which reads a holder admits. On a link with a limit, those are as many as the
 // rate that it leaves them can keep moving, and one document gets at most half of them.
@@ -57,7 +61,7 @@ func (l *readLimiter) releaseSlot(slot readSlot) { l.slotCounts[slot]-- }
 // admitColumns acquires the slot of a request, or returns the reason for a refusal. A client's columns count as reads.
 //
 // Derivations are admitted however many reads run, or a popular holder could never be a source. Together they take turns
-// as one document does, so their number is limited to what half of readRate keeps moving.
+// as one document does, so their number is limited to what half of readRate keeps moving. An awaited one has the turn of its document instead.
 func (l *readLimiter) admitColumns(request *protocol.ColumnRequest, readRate int64) (readSlot, error) {
 	slot, runningCount := slotDerivation, int64(l.slotCounts[slotDerivation])
 	var err error
@@ -66,6 +70,8 @@ func (l *readLimiter) admitColumns(request *protocol.ColumnRequest, readRate int
 		slot, err = slotRead, l.checkRate(request.Columns[0].Object, readRate)
 	case request.Transfer == 0:
 		slot = slotBatch
+	case request.IsAwaited:
+		slot = slotAwaitedDerivation
 	case readRate > 0 && runningCount >= max(readRate/2/minReadRate, 1):
 		err = protocol.NewError(protocol.CodeOverloaded, "%d derivations use their share of the %d bytes per second that the holder's uplink has for reads", runningCount, readRate)
 	}

@@ -30,6 +30,7 @@ type ReadAnswer struct {
 	// Key is zero unless the body is a member's column: the copy, padded to Header.Size and encrypted under Key.
 	Key protocol.MemberKey
 	// IsForDerivation makes the body share one turn with those of all other derivations, without the burst that reads have.
+	// It is false for an awaited derivation, whose column is paced like a read.
 	IsForDerivation bool
 }
 
@@ -66,12 +67,12 @@ type ReadServer struct {
 
 // confirmation is the group's answer about one object.
 type confirmation struct {
-	location              protocol.Location
-	size                  int64
-	remainingHoldDuration time.Duration
-	err                   error
-	key                   protocol.MemberKey
-	isForDerivation       bool
+	location                   protocol.Location
+	size                       int64
+	remainingHoldDuration      time.Duration
+	err                        error
+	key                        protocol.MemberKey
+	isForDerivation, isAwaited bool
 }
 
 func repeatRefusal(refusal error, count int) []confirmation {
@@ -193,7 +194,7 @@ func (s *ReadServer) sendCopy(request *protocol.ReadRequest, confirmed confirmat
 	header := &protocol.ReadHeader{Location: confirmed.location, Size: confirmed.size, Length: length, RemainingHoldDuration: confirmed.remainingHoldDuration}
 	answer := ReadAnswer{
 		Header: header, HasCopy: true, Offset: offset, Rate: s.GetRate(), StallTimeout: s.limiter.getStallTimeout(length),
-		Key: confirmed.key, IsForDerivation: confirmed.isForDerivation,
+		Key: confirmed.key, IsForDerivation: confirmed.isForDerivation && !confirmed.isAwaited,
 	}
 	respond(answer, func(delivery ReadDelivery) {
 		releaseBody()

@@ -31,6 +31,8 @@ type Job struct {
 	IsUnbudgeted bool
 	// IsUrgent lets the job go to an encoder that is nearly at its capacity.
 	IsUrgent bool
+	// IsAwaited is set if a staged store or a refused write waits for the job. It then shares no transfer and no queue with bulk work.
+	IsAwaited bool
 	// SlotOrder, unless nil, is the permutation from whose start a new stripe takes its parity slots. Stripes that share one have their rows in the fewest classes.
 	SlotOrder []int
 
@@ -52,14 +54,17 @@ func (j *Job) addMember(member Document) {
 
 // Admission is what decides when a job starts, and which encoders accept it. The jobs of one derivation agree in it.
 type Admission struct {
-	IsUnbudgeted, IsUrgent bool
-	IsRepair               bool // The job maintains the protection of documents that are in a stripe.
-	RebuildsDocuments      bool
+	IsUnbudgeted, IsUrgent, IsAwaited bool
+	IsRepair                          bool // The job maintains the protection of documents that are in a stripe.
+	RebuildsDocuments                 bool
 }
 
 // GetAdmission returns the Admission of the job.
 func (j *Job) GetAdmission() Admission {
-	return Admission{IsUnbudgeted: j.IsUnbudgeted, IsUrgent: j.IsUrgent, IsRepair: j.Kind != JobProtect, RebuildsDocuments: j.Stripe != 0 && len(j.Documents) > 0}
+	return Admission{
+		IsUnbudgeted: j.IsUnbudgeted, IsUrgent: j.IsUrgent, IsAwaited: j.IsAwaited,
+		IsRepair: j.Kind != JobProtect, RebuildsDocuments: j.Stripe != 0 && len(j.Documents) > 0,
+	}
 }
 
 func (j *Job) countOutputs() int {

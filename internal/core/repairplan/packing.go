@@ -86,7 +86,11 @@ func planNewStripes(documents []NewDocument) []Job {
 			pool = append(pool, document.Document)
 		}
 	}
-	jobs = slices.Concat(packStripes(staged, JobProtect, protocol.MaxStagedMemberCount), packDocuments(pool, JobProtect), jobs)
+	awaited := packStripes(staged, JobProtect, protocol.MaxStagedMemberCount)
+	for index := range awaited {
+		awaited[index].IsAwaited = true
+	}
+	jobs = slices.Concat(awaited, packDocuments(pool, JobProtect), jobs)
 	for index := range jobs {
 		jobs[index].IsUnbudgeted = slices.ContainsFunc(jobs[index].Documents, func(member Document) bool { return isRecent[member.Copy.Object] })
 	}

@@ -165,6 +165,7 @@ func (s *Stripe) PlanRepair() (job Job, isNeeded bool) {
 		return Job{}, false
 	case s.needsFill(h):
 		job.Kind, job.IsUnbudgeted, job.IsUrgent = JobFill, h.blocked != 0 || !s.IsEstablished, h.blocked != 0 || s.IsWeak || spareCount <= criticalSpareCount
+		job.IsAwaited = h.blocked != 0
 	case h.rebuilt != 0:
 		job.Kind = JobRebuild
 	case s.IsSampled && !s.IsWrong && h.missing == 0 && h.surplus == 0:

@@ -128,7 +128,7 @@ func (d *deriver) getRetryDelay(failed *derivation, failureCount int) time.Durat
 
 // lacksSpaceForWrites reports whether the encoders have no space for the fills that deletes and overwrites await.
 func (d *deriver) lacksSpaceForWrites() bool {
-	state := d.getLane(repairplan.Admission{IsUnbudgeted: true, IsUrgent: true, IsRepair: true})
+	state := d.getLane(repairplan.Admission{IsUnbudgeted: true, IsUrgent: true, IsAwaited: true, IsRepair: true})
 	return state.spaceFailureCount >= minSpaceFailureCount && d.reactor.GetNow() < state.nextStartAt
 }
 
@@ -272,7 +272,7 @@ func (d *deriver) recordSearch(started *derivation) {
 func (d *deriver) planSearch(started *derivation) (search placement.Search) {
 	search.Offer = protocol.Offer{
 		Group: d.group, Purpose: protocol.PurposeDerivation, Kind: protocol.KindParity, ObjectCount: started.OutputCount, ByteCount: started.OutputSize,
-		IsRepair: started.admission.IsRepair, IsUrgent: started.admission.IsUrgent || started.admission.IsUnbudgeted,
+		IsRepair: started.admission.IsRepair, IsUrgent: started.admission.IsUrgent || started.admission.IsUnbudgeted, IsAwaited: started.admission.IsAwaited,
 	}
 	replacedHolders := map[protocol.PeerID]bool{}
 	// Once the policy says that the archive is full, a fill that a write awaits may use the space that parity leaves to documents, or
@@ -321,7 +321,7 @@ func (d *deriver) prepareDerivation(started *derivation) {
 		}
 		started.transfer, d.pending = prepared.Transfer, append(d.pending, started)
 		d.encoders.watchDerivation(&d.leader.GetLedger().GetTransfers().FindTransfer(started.transfer).PendingTransfer, started.failureCount)
-		start := &protocol.StartDerivation{Group: d.group, Transfer: started.transfer, DispersalDelay: max(dispersesAt-d.reactor.GetNow(), 0)}
+		start := &protocol.StartDerivation{Group: d.group, Transfer: started.transfer, DispersalDelay: max(dispersesAt-d.reactor.GetNow(), 0), IsAwaited: started.admission.IsAwaited}
 		if len(started.Jobs) <= maxAttachedJobCount && d.table.Peers.GetSupportedFormat(started.encoder) >= protocol.FormatTolerance {
 			// The entry has just confirmed the ledger, so this needs no ReadIndex round.
 			if work, isPending := d.getDerivation(started.encoder, started.transfer).(*protocol.Derivation); isPending {

@@ -48,7 +48,7 @@ func (c leaderContext) getLeaseDuration() time.Duration {
 }
 
 func (d *derivation) mayUseLease() bool {
-	return d.admission == repairplan.Admission{IsUnbudgeted: true} && d.OutputSize <= maxLeaseSize/4
+	return d.admission.IsUnbudgeted && !d.admission.IsRepair && d.OutputSize <= maxLeaseSize/4
 }
 
 // holdsMember reports whether the stripes would protect a member only after their rows have left peer.

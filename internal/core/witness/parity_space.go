@@ -60,7 +60,7 @@ func (d *deriver) takePausedJobs() (paused []repairplan.Job) {
 }
 
 // newStripeAdmissions are those of the jobs for documents that are in no stripe.
-var newStripeAdmissions = []repairplan.Admission{{}, {IsUnbudgeted: true}}
+var newStripeAdmissions = []repairplan.Admission{{}, {IsUnbudgeted: true}, {IsUnbudgeted: true, IsAwaited: true}}
 
 // isOutOfSpace reports whether the encoders have no space for a stripe of document.
 func (d *deriver) isOutOfSpace(document protocol.CopyRef) bool {

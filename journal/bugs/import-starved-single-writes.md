@@ -1,0 +1,15 @@
+# Single writes waited behind the parity of an import
+
+- **Found by:** The benchmark on 24 emulated homes, where 4 of 202 writes succeeded directly after the load.
+- **Symptom:** In the simulator, 6 of 10 overwrites were refused after 20 s, because parity had not protected them.
+- **Cause:** A staged version and an imported document had the same admission, so they shared every queue:
+  - the leader's four derivations, each of which had up to 16 MiB of the import;
+  - the encoder's four slots;
+  - the holder's slots and its one turn for all derivations, which has 8% of a loaded uplink and no burst.
+
+  With those separated, 2 of 130 overwrites still failed. They needed a fill of the old version's stripe. It read six rows from the one peer that had them, for 14 s, and its output then left behind documents and bulk parity.
+- **Fix:** A job for a staged store or a refused write is **awaited**. It has its own lane at the leader, and its own slots at the encoder and at each source, which paces its columns like a read.
+  It prefers sources on distinct holders. On a limited uplink, the rows of an awaited fill leave first, one handoff at a time.
+- **Cost:** An encoder can run eight derivations instead of four. An awaited fill may read members instead of rows, and then checks less of the stripe. Three messages have a further field, which a released peer ignores.
+- **Test:** `TestWritesOvertakeTheParityOfAnImportOnHomeLinks`. All 130 overwrites succeed in each of three seeds, the slowest in 10.9, 11.7 and 18.7 s. The simulator gives reads no burst.
+- **Not covered:** The chunks of a large document and the overwrites of an archive that is not finalized still get their stripes with the bulk work. A bulk writer's overwrites are staged, and so count as awaited.
