@@ -105,7 +105,7 @@ That has run only in the simulator. It is this entry's only change after run 4.
 - **The two-copy window** follows the queues of saturated machines, in a storm and after a heal. It is 0.3 to 0.4 s otherwise.
 - **The largest peer** is a witness that is installing a snapshot or writing a checkpoint, as far as heap profiles of run 2 show. Those of 120 MB had 40 to 60 MB live, and the log still copies a snapshot into its record and its frame.
 - **The last 4,000 imported documents waited for parity for up to 15 minutes** in run 4, in about 20 groups, and often 256 at a time. The logs of those that we read have derivations that failed for one holder, and many changes of leader.
-  The cause of the long wait was not traced. None of those holders departed meanwhile, or the audit would have had stranded documents.
+  The simulator later showed [one cause of such a wait](bugs/one-holder-delayed-the-parity-of-others.md); we have not rerun it at this size. None of those holders departed meanwhile, or the audit would have had stranded documents.
 - **Holds after the heal are at their limit.** 60 s after it, three peers that had not lost power had held a document for 666 to 669 s, which had become due in the split's last seconds. We do not know when their groups regained a majority.
   The longest hold on any running peer was 720 s, 65 s after the heal and 45 s after the restarts. From 85 s after the heal none exceeded 629 s at a sample.
 - **A peer that has lost power asks all 1,024 groups,** as [designed](group-index.md). After 500 such restarts, that was a fifth of all handshakes for several minutes.

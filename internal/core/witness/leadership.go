@@ -167,6 +167,7 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 		reply(l.stager.getStagedStore(caller, request))
 	case *protocol.ReportSources:
 		l.detector.reportHolders(caller, request.FailedHolders)
+		l.planner.deriver.recordFailedHolders(caller.ID, request.FailedHolders)
 		l.planner.reportWrongStripes(caller, request.WrongStripes)
 		reply(&protocol.Done{})
 	case *protocol.ListRecords:

@@ -82,7 +82,8 @@ type derivation struct {
 	failureCount int
 	// beforePrepare, unless nil, runs at the end of the search, and may propose entries on which the PrepareDerivation relies.
 	beforePrepare func()
-	chargedUntil  reactor.Instant // The end of its pause of the budget, or zero.
+	chargedUntil  reactor.Instant   // The end of its pause of the budget, or zero.
+	failedHolders []protocol.PeerID // The holders of new members that its encoder could not read.
 }
 
 // deriver runs the jobs of the latest plan.
@@ -346,6 +347,31 @@ func (d *deriver) handleApplied() {
 	})
 }
 
+// recordFailedHolders takes a protocol.ReportSources.
+func (d *deriver) recordFailedHolders(reporter protocol.PeerID, holders []protocol.PeerID) {
+	for _, running := range d.pending {
+		for _, holder := range holders {
+			if running.encoder == reporter && running.holdsMember(holder) && !slices.Contains(running.failedHolders, holder) {
+				running.failedHolders = append(running.failedHolders, holder)
+			}
+		}
+	}
+}
+
+// mayHaveCausedFailure takes the key at index of a failed job. If the members of a new stripe shared the
+// backoff of an unreadable one, they would keep returning to the same plans, and wait for as long as it does.
+func (d *derivation) mayHaveCausedFailure(job repairplan.Job, index int) bool {
+	isUnreadable := func(member repairplan.Document) bool { return slices.Contains(d.failedHolders, member.Holder) }
+	switch {
+	case job.Stripe != 0:
+		return true
+	case d.lacksSpace:
+		return isLongMember(job, index)
+	default:
+		return isUnreadable(job.Documents[index]) || !slices.ContainsFunc(job.Documents, isUnreadable)
+	}
+}
+
 // finishDerivation defers what may have made a job fail, so that one bad source blocks no other job.
 func (d *deriver) finishDerivation(ended *derivation) {
 	hasSucceeded, hasFailed := false, false
@@ -354,7 +380,7 @@ func (d *deriver) finishDerivation(ended *derivation) {
 		isFailed := !isCommitted && !d.recordWrittenMembers(job)
 		hasSucceeded, hasFailed = hasSucceeded || isCommitted, hasFailed || isFailed
 		for keyIndex, key := range listJobKeys(job) {
-			if isFailed && (!ended.lacksSpace || job.Stripe != 0 || isLongMember(job, keyIndex)) {
+			if isFailed && ended.mayHaveCausedFailure(job, keyIndex) {
 				d.deferJob(key, ended)
 				continue
 			}
