@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"custody/internal/core/operation"
 	"custody/internal/network/transport"
@@ -36,6 +37,7 @@ type sealedReader struct {
 	openErr  error           // Of the latest request.
 
 	hasDecoded bool
+	rates      sourceRates
 }
 
 // readStep is an exchange to run or, if runExchange is nil, the result of a request.
@@ -115,6 +117,7 @@ func (r *sealedReader) openBody() (err error) {
 		r.hasDecoded = true
 	} else if step.err == nil && r.body != nil && step.header.Location.IsStriped {
 		r.body = r.client.watchBody(r.body, r.exchange, step.header.Location.Holder, r.isDecodable)
+		r.rates.mayDecode = r.viaPeer == 0
 	}
 	if step.err != nil {
 		r.closeBody()
@@ -212,12 +215,17 @@ func (r *sealedReader) Read(buffer []byte) (int, error) {
 			}
 			continue
 		}
+		startedAt := time.Now()
 		count, err := r.body.Read(buffer)
 		r.position += int64(count)
-		if r.position == r.end {
+		switch {
+		case r.position == r.end:
+			r.endDecodingTrial(0)
 			r.closeBody()
-		} else if err != nil {
+		case err != nil:
 			r.handleBrokenBody(err)
+		default:
+			r.recordProgress(count, time.Since(startedAt))
 		}
 		if count > 0 {
 			return count, nil
@@ -248,5 +256,5 @@ func (r *sealedReader) closeBody() {
 	if r.exchange != nil {
 		r.exchange.Cancel()
 	}
-	r.body, r.exchange = nil, nil
+	r.body, r.exchange, r.rates.bodySample = nil, nil, bodySample{}
 }
