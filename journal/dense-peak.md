@@ -82,6 +82,8 @@ With 64 groups at `4d510f3e`, `340000 5s,2250ms --warmup 10s` and `800000 4s --w
 | 200,000, of 800,000 documents | 137, 115, 115 | 133, 74 | 1.9, 2.9, 3.7 | 17, 22 | All | 80, 55% | **3.6, 2.9, 3.0** | 1.4, 1.4 |
 
 **In a long overload the loads become uneven, which is new.** The window is the probable cause: a full peer sends no faster than an empty one. A window in proportion to the load has not been tried.
+The simulator did not support that guess. A peer whose handoffs took 0.8 s longer reached 1.5 times the mean with the window, and 1.8 without it. But where all disks except one refuse offers as busy, that peer reaches 4 to 5 times the mean within 20 s:
+`TestKnownIssueOverloadConcentratesDocumentsOnOnePeer`. Waiting for a busy peer instead would slow rotation in every overload, and was not tried.
 
 | 250,000 due | |
 |---|---|

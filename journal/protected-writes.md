@@ -107,4 +107,5 @@ Most failures came from the two to four groups that had lost their majority. No 
 | `65e0be7f` with `--writes 2` | 4 of 180 | The same |
 
 Every load finished without a repetition, and every read of the run phase was answered. A time limit interrupted the read-back of the first and third run.
-The import's own parity was still being computed, so the writes may have waited behind it. That is not confirmed: a run with the `protect` phase remains to be made. In `TestKnownIssueImportOnHomeLinksStarvesWrites`, 9 of 10 simulated overwrites fail likewise.
+The import's own parity was still being computed, so the writes may have waited behind it. The simulator [confirmed that](bugs/import-starved-single-writes.md).
+A group replaces a witness after 30 s of silence, which is the length of that night, so `TestKnownIssueSuddenNightStopsTheWritesOfAGroup` stays open. A shorter timeout would replace the witnesses of every reboot, and was not tried.

@@ -7,4 +7,4 @@
 - **Cost:** At the start of a load, a further large store to the same receiver is refused as busy, and repeated. That was not timed on real disks.
 - **Test:** `TestImportToSlowDisksSucceedsAndYieldsToAnEvacuation`, also in those six schedules.
 - **Regression:** The first version refused even a second store of 2 MiB, so the fullest of 8 slow peers got up to 10 of 40 documents instead of 5. `TestConcurrentStoresDoNotOverloadOneSlowPeer` caught that. With the 3 MiB, 60 seeds have 5 or 6. Only the test's own schedule was repeated with it.
-- **Open:** With 4 MiB, the `mixed` case of `TestClassesAndParityMakeNoDocumentLateOnHomeLinks` held a document for 94 s; its limit is 90. It also failed once before this rule, so it depends on its schedule. That cause is not traced.
+- **Side effect:** With 4 MiB, the `mixed` case of `TestClassesAndParityMakeNoDocumentLateOnHomeLinks` held a document for 94 s; its limit is 90. It also failed once before this rule, so it depends on its schedule. [The cause was in the simulator](simulated-derivations-overloaded-uplinks.md).

@@ -141,6 +141,7 @@ func (e *columnExchange) sendBody(answer holder.ReadAnswer, done func()) {
 		uplink: &e.source.uplink, downlink: &direction{}, roundTrip: 2 * c.GetLatency(e.requester.Caller.ID, e.source.record.ID), isRead: true,
 		remainingBytes: float64(e.unsharedBytes), maxRate: float64(answer.Rate), pacer: e.source, onLastByte: done, onReset: e.breakConnection,
 	}
+	sent.sharesRate = answer.IsForDerivation && c.links.sharesDerivationRate
 	reads := e.source.node.Reads
 	sent.isSuspended = func() bool {
 		sent.maxRate = float64(reads.GetRate()) // A running body follows the rate, which an evacuation lowers.

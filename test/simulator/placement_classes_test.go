@@ -347,39 +347,58 @@ func TestShardsStayApartAfterAnEvacuationAndARepair(t *testing.T) {
 	})
 }
 
+// rotateDuringFirstEncoding fails t if a document is late. It returns an error unless half of the documents get an established stripe in 8 epochs.
+// loadShare is that of the documents alone.
+func rotateDuringFirstEncoding(t *testing.T, loadShare float64, uplinkFactors ...float64) (violation error) {
+	t.Helper()
+	size := createHomeShape(loadShare)
+	size.Parity, size.groupCount = true, 9
+	runOneSeed(t, size, func(c *cluster) {
+		c.links.sharesDerivationRate = true
+		c.setUplinks(uplinkFactors...)
+		c.importDocuments()
+		var longest time.Duration
+		for range 8 * c.epoch / time.Second {
+			c.RunFor(time.Second)
+			for _, id := range c.objects {
+				longest = max(longest, c.GetNow()-c.oracle.objects[id].heldSince)
+			}
+		}
+		protectedShare := float64(c.countProtectedObjects()) / float64(len(c.objects))
+		t.Logf("longest hold duration %s; %.2f of the documents are protected", longest, protectedShare)
+		c.assertTrue(longest <= c.epoch+protocol.GracePeriod/2, "a document was held for %s, expected at most half the grace period beyond the epoch", longest)
+		// The first encoding moves twice the archive, so a tenth of the uplinks protects half of it in this time.
+		if protectedShare < 0.5 {
+			violation = fmt.Errorf("%.2f of the documents are protected after 8 epochs, expected at least half", protectedShare)
+		}
+	})
+	return violation
+}
+
 func TestClassesAndParityMakeNoDocumentLateOnHomeLinks(t *testing.T) {
 	t.Parallel()
 	testassert.SkipIfShort(t)
 	for name, test := range map[string]struct {
-		loadShare     float64 // Of the documents alone.
+		loadShare     float64
 		uplinkFactors []float64
 	}{
 		"equal":          {0.6, []float64{1}},
 		"few slow peers": {0.5, []float64{0.2, 10, 10, 10, 10, 10}},
-		"mixed":          {0.7, mixedUplinkFactors},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			size := createHomeShape(test.loadShare)
-			size.Parity, size.groupCount = true, 9
-			runOneSeed(t, size, func(c *cluster) {
-				c.setUplinks(test.uplinkFactors...)
-				c.importDocuments()
-				var longest time.Duration
-				for range 8 * c.epoch / time.Second {
-					c.RunFor(time.Second)
-					for _, id := range c.objects {
-						longest = max(longest, c.GetNow()-c.oracle.objects[id].heldSince)
-					}
-				}
-				protectedShare := float64(c.countProtectedObjects()) / float64(len(c.objects))
-				t.Logf("longest hold duration %s; %.2f of the documents are protected", longest, protectedShare)
-				c.assertTrue(longest <= c.epoch+protocol.GracePeriod/2, "a document was held for %s, expected at most half the grace period beyond the epoch", longest)
-				// The first encoding moves twice the archive, so a tenth of the uplinks protects half of it in this time.
-				c.assertTrue(protectedShare >= 0.5, "%.2f of the documents are protected after 8 epochs, expected at least half", protectedShare)
-			})
+			if err := rotateDuringFirstEncoding(t, test.loadShare, test.uplinkFactors...); err != nil {
+				t.Fatal(err)
+			}
 		})
 	}
+}
+
+// The fast peers hold their limit of placement.MaxShareFactor, so documents fill the uplinks of all others. None may be late.
+func TestKnownIssueParityStaysOnItsEncodersOnMixedUplinks(t *testing.T) {
+	t.Parallel()
+	testassert.SkipIfShort(t)
+	testassert.ExpectKnownIssue(t, rotateDuringFirstEncoding(t, 0.7, mixedUplinkFactors...))
 }
 
 func TestEachClassHasItsOwnCollector(t *testing.T) {

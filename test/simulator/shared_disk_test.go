@@ -1,8 +1,12 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"custody/internal/protocol"
+	"custody/test/testassert"
 )
 
 // Each peer measures only its own share of a common device, so its admission alone lets all of them fill one long queue.
@@ -36,4 +40,28 @@ func TestOverloadKeepsTheQueueOfASharedDiskShort(t *testing.T) {
 		c.assertTrue(deviceShare >= 0.7, "documents that were handed off use %.2f of the device, expected at least 0.7", deviceShare)
 		c.assertResult(c.storeFirstObject(), resultOK)
 	})
+}
+
+// Busy disks refuse offers, so the peer whose disk is least busy gets them whatever its load, and its own find no receiver.
+func TestKnownIssueOverloadConcentratesDocumentsOnOnePeer(t *testing.T) {
+	t.Parallel()
+	testassert.SkipIfShort(t)
+	const documentSize, maxLoadRatio = 400_000, 1.6
+	overloaded := shape{Parity: true, peerCount: 16, groupCount: 1, witnessCount: 3, objectCount: 320, clientCount: 1, epoch: 2 * time.Second}
+	var violation error
+	runOneSeed(t, overloaded, func(c *cluster) {
+		c.links.isUnlimited, c.Conditions.MaxLatency = true, time.Millisecond
+		c.loadProtectedObjects(documentSize)
+		holders := c.listHolders()
+		for _, h := range holders[1:] {
+			h.disk.writeRate = slowDiskRate
+		}
+		for startedAt := c.GetNow(); violation == nil && c.GetNow()-startedAt < 2*time.Minute; c.RunFor(5 * time.Second) {
+			ratio := float64(countKind(protocol.KindDocument, holders[0])*len(holders)) / float64(countKind(protocol.KindDocument, holders...))
+			if ratio > maxLoadRatio {
+				violation = fmt.Errorf("peer %s has %.2f times the mean number of documents, expected at most %.1f", holders[0], ratio, maxLoadRatio)
+			}
+		}
+	})
+	testassert.ExpectKnownIssue(t, violation)
 }
