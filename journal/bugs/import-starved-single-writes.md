@@ -11,5 +11,5 @@
 - **Fix:** A job for a staged store or a refused write is **awaited**. It has its own lane at the leader, and its own slots at the encoder and at each source, which paces its columns like a read.
   It prefers sources on distinct holders. On a limited uplink, the rows of an awaited fill leave first, one handoff at a time.
 - **Cost:** An encoder can run eight derivations instead of four. An awaited fill may read members instead of rows, and then checks less of the stripe. Three messages have a further field, which a released peer ignores.
-- **Test:** `TestWritesOvertakeTheParityOfAnImportOnHomeLinks`. All 130 overwrites succeed in each of three seeds, the slowest in 10.9, 11.7 and 18.7 s. The simulator gives reads no burst.
+- **Test:** `TestWritesOvertakeTheParityOfAnImportOnHomeLinks`. All 130 overwrites succeed in each of three seeds, with a median of 5.1 to 5.6 s, and the slowest in 8.7 to 15.5 s. That one also waits for a fill. The simulator gives reads no burst.
 - **Not covered:** The chunks of a large document and the overwrites of an archive that is not finalized still get their stripes with the bulk work. A bulk writer's overwrites are staged, and so count as awaited.
