@@ -21,6 +21,9 @@ import (
 // contactCount is the number of peers that a profile or an invitation names.
 const contactCount = 32
 
+// maxSecondAddressCount of them are named again with their address of the other IP family, for a machine that has only that one.
+const maxSecondAddressCount = 4
+
 // Issuer creates and renews credentials. It needs no connection to the archive.
 type Issuer struct {
 	// Contacts go into each file that the Issuer writes. They are initially those of the administrator's profile.
@@ -195,9 +198,13 @@ func (i *Issuer) createMembership(credentials identity.Credentials) profile.Memb
 // ChooseContacts returns a random sample of the dialable peers that are not retired, preferring those that are not evacuating.
 func (a *Admin) ChooseContacts() []profile.Contact {
 	peers := slices.DeleteFunc(a.listShuffledPeers(), func(peer Peer) bool { return !peer.IsDialable })
-	contacts := make([]profile.Contact, min(len(peers), contactCount))
-	for index := range contacts {
-		contacts[index] = profile.Contact{ID: peers[index].ID, Address: peers[index].Address}
+	var contacts []profile.Contact
+	var secondAddressCount int
+	for _, peer := range peers[:min(len(peers), contactCount)] {
+		contacts = append(contacts, profile.Contact{ID: peer.ID, Address: peer.Address})
+		if second := a.getPeerRecord(peer.ID).Reachability.SecondAddress; second != "" && secondAddressCount < maxSecondAddressCount {
+			contacts, secondAddressCount = append(contacts, profile.Contact{ID: peer.ID, Address: second}), secondAddressCount+1
+		}
 	}
-	return contacts
+	return contacts[:min(len(contacts), contactCount)]
 }

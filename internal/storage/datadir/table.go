@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
+	"custody/internal/access/profile"
 	"custody/internal/base/fsutil"
 	"custody/internal/core/directory"
 	"custody/internal/protocol"
@@ -19,7 +21,11 @@ func (d *Directory) ReadTable() (*directory.Table, error) {
 	for _, contact := range d.Invitation.Contacts {
 		if _, isKnown := table.Peers.GetPeer(contact.ID); !isKnown {
 			// Revision 0 yields to any record that the peer itself has published.
-			table.Peers.MergePeer(protocol.PeerRecord{ID: contact.ID, Address: contact.Address})
+			record := protocol.PeerRecord{ID: contact.ID, Address: contact.Address}
+			if index := slices.IndexFunc(d.Invitation.Contacts, func(other profile.Contact) bool { return other.ID == contact.ID && other != contact }); index >= 0 {
+				record.Reachability.SecondAddress = d.Invitation.Contacts[index].Address
+			}
+			table.Peers.MergePeer(record)
 		}
 	}
 	return table, err

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"custody/internal/bench/homenet"
-	"custody/internal/peer/control"
 	"custody/internal/protocol"
 	"custody/test/e2e/harness"
 	"custody/test/testassert"
@@ -93,20 +92,14 @@ func TestKnownIssueIPv6OnlyClientCannotUseRelaysWithoutIPv6(t *testing.T) {
 	})
 }
 
-func TestKnownIssueInvitationHasNoIPv6AddressOfItsContacts(t *testing.T) {
+func TestInvitationAndProfileWorkWithOnlyIPv6(t *testing.T) {
 	t.Parallel()
 	runInDualStackHomes(t, testcluster.Options{PeerCount: 5, GroupCount: 1, PausesRotation: true}, 0, func(c *testcluster.Cluster) {
-		contacts, joiner := c.GetPeers(), joinInDualStackHome(t, c, true)
+		name := harness.StoreGeneratedDocuments(c, 1).ListNames()[0]
+		readInHome(t, c, allocateIPv6OnlyHome(t, c), harness.InviteProfile(t, c, "reader").Path, name).ExpectExitCode(0)
+		joiner := joinInDualStackHome(t, c, true)
 		removeIPv4Route(t, joiner.Host.Home)
 		c.StartPeer(joiner)
-		var violation error
-		if report := testassert.RequireValue(control.GetReport(t.Context(), joiner.DataDirectory, control.Request{CheckReachability: true})); len(report.Observations) == 0 {
-			violation = errors.New("the joiner reaches no contact")
-		}
-		joiner.Kill()
-		replaceContactsByIPv6(t, filepath.Join(joiner.DataDirectory, "identity.toml"), contacts)
-		c.StartPeer(joiner)
 		harness.WaitForRecord(c, joiner, harness.IsDialable)
-		testassert.ExpectKnownIssue(t, violation)
 	})
 }
