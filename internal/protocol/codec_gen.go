@@ -17477,8 +17477,8 @@ func (z Purpose) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RaftBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Packets)))
 	for za0001 := range z.Packets {
 		o, err = z.Packets[za0001].MarshalMsg(o)
@@ -17494,6 +17494,7 @@ func (z *RaftBatch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.IdleDigest)
 	o = msgp.AppendUint64(o, z.AcceptedDigest)
 	o = msgp.AppendUint64(o, z.RefusedDigest)
+	o = msgp.AppendDuration(o, z.NextBatchDelay)
 	return
 }
 
@@ -17576,6 +17577,14 @@ func (z *RaftBatch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NextBatchDelay, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NextBatchDelay")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -17594,7 +17603,7 @@ func (z *RaftBatch) Msgsize() (s int) {
 	for za0001 := range z.Packets {
 		s += z.Packets[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.IdleGroups) * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.ArrayHeaderSize + (len(z.IdleGroups) * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize
 	return
 }
 

@@ -83,6 +83,8 @@ type RaftBatch struct {
 	// AcceptedDigest or RefusedDigest answers an IdleDigest.
 	AcceptedDigest uint64
 	RefusedDigest  uint64
+	// NextBatchDelay is the longest time that the sender's next batch, a large one, may need on its uplink.
+	NextBatchDelay time.Duration
 }
 
 // SnapshotChunk carries part of a ledger snapshot. The reply is Done. After the first, chunks may arrive in any order.

@@ -13,7 +13,26 @@
 | 2 Mbit/s | 16, in two runs | 256 |
 | 1 Mbit/s | Not run | 0 |
 
-## Open: concurrent batches
+## Concurrent batches
 
-The smaller batches do not suffice at 1 Mbit/s. By reading, concurrent ones still queue the same bytes, because a leader admits proposals by their number, and not by their size and its uplink.
-`TestKnownIssueLargeEntriesDeposeALeaderOnASlowUplink`.
+The smaller batches did not suffice at 1 Mbit/s: one needs 2.9 s for four followers, and concurrent ones queue.
+
+- **Second fix:** A notice precedes each large batch on its connection, with the time that it may need. Until the batch arrives, the follower's election timers for that leader stand still, and the leader does not step down. It covers all groups of the two peers.
+- **Third fix:** A client repeats a slow `PrepareStore`, and each repetition got another receiver, and so another entry of 96 KiB. A repetition now shares the first entry, or gets its result.
+- **Rejected:** A window of uncommitted bytes alone. One batch already outlasts the election timeout, and an unmeasured uplink gives no size for the window before the first burst.
+- **Cost:** A leader that fails between a notice and its batch is replaced up to 15 s later, and one that loses its majority then steps down as much later. A follower of `ba9d0474` ignores the notice.
+- **Test:** `TestLargeEntriesKeepALeaderOnASlowUplink`, `TestRepeatedLargeStoreHasOneEntry`, `TestLeaderThatFailsDuringALargeBatchIsReplaced`.
+
+Real processes with 1 Mbit/s, one group of five, and names of 200 segments, on a busy machine. Each figure is one run:
+
+| Change | Elections after the first | Stored of 128 | Stored of 256 |
+|---|---|---|---|
+| None | 2 | 0 | Not run |
+| The notice | 0 | 0 | 0 |
+| Also sharing an uncommitted entry | 0 | 32 | 0 |
+| Also answering from a committed one | 0 | 104, 32 | 48 |
+
+## Open: the writes still time out
+
+All prepares of a burst enter the log before any of their commits, so together they use up each other's timeout. A limit on bytes at the leader would have to grow quickly enough not to slow an import on fast links, and was not built.
+`TestKnownIssueLargeEntriesStarveWritesOnASlowUplink`.

@@ -1,7 +1,8 @@
 package simulator
 
 import (
-	"cmp"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,31 +24,78 @@ func (c *cluster) limitRaftUplink(leader *host, rate int) {
 	}
 }
 
-func TestKnownIssueLargeEntriesDeposeALeaderOnASlowUplink(t *testing.T) {
-	t.Parallel()
-	var violation error
+// runWithSlowLeader runs script beside a leader with 1 Mbit/s.
+func runWithSlowLeader(t *testing.T, script func(c *cluster, leader *host)) {
+	t.Helper()
 	runScript(t, getRecoveryShape(), func(c *cluster) {
 		c.assertResult(c.readFirstObject(), resultNotFound)
-		leader, process := c.getLeader(), c.clients[0].process
+		leader := c.getLeader()
 		term := leader.node.Witness.GetReplicaState(0).Term
 		c.limitRaftUplink(leader, 1e6/8)
 		c.RunFor(time.Minute)
-		checkTerm := func() {
-			c.assertTrue(leader.node.Witness.GetReplicaState(0).Term == term, "the leader of term %d is deposed", term)
-		}
-		checkTerm()
-		for batchIndex := range byte(8) {
-			command := &protocol.PrepareStore{Token: protocol.WriteToken{Request: protocol.RequestID{1, batchIndex}}}
-			for index := range byte(11) {
-				item := protocol.StoreItem{Object: protocol.ObjectID{14: batchIndex, 15: index}, Name: []byte("name"), Attributes: make([]byte, protocol.MaxAttributesSize)}
-				command.Items = append(command.Items, item)
-			}
-			process.Run(func() {
-				process.Reactor.Notify(leader.record.ID, &protocol.GroupRequest{Body: protocol.Operation{Message: command}})
-			})
-		}
+		script(c, leader)
 		c.RunFor(time.Minute)
-		violation = cmp.Or(violation, catchViolation("is deposed", checkTerm))
+		c.assertTrue(leader.node.Witness.GetReplicaState(0).Term == term, "the leader of term %d is deposed", term)
+	})
+}
+
+// prepareLargeBatches sends leader the PrepareStore of batchCount full batches. A further call repeats the same attempts.
+func (c *cluster) prepareLargeBatches(leader *host, batchCount byte) {
+	process := c.clients[0].process
+	for batchIndex := range batchCount {
+		command := &protocol.PrepareStore{Token: protocol.WriteToken{Request: protocol.RequestID{1, batchIndex}}}
+		for index := range byte(11) {
+			item := protocol.StoreItem{Object: protocol.ObjectID{14: batchIndex, 15: index}, Name: []byte("name"), Attributes: make([]byte, protocol.MaxAttributesSize)}
+			command.Items = append(command.Items, item)
+		}
+		process.Run(func() {
+			process.Reactor.Notify(leader.record.ID, &protocol.GroupRequest{Body: protocol.Operation{Message: command}})
+		})
+	}
+}
+
+func TestLargeEntriesKeepALeaderOnASlowUplink(t *testing.T) {
+	t.Parallel()
+	runWithSlowLeader(t, func(c *cluster, leader *host) { c.prepareLargeBatches(leader, 8) })
+}
+
+func TestRepeatedLargeStoreHasOneEntry(t *testing.T) {
+	t.Parallel()
+	runWithSlowLeader(t, func(c *cluster, leader *host) {
+		initialIndex := leader.node.Witness.GetReplicaState(0).LastIndex
+		for range 8 { // The entry commits after about half of them.
+			c.prepareLargeBatches(leader, 1)
+			c.RunFor(time.Second)
+		}
+		entryCount := leader.node.Witness.GetReplicaState(0).LastIndex - initialIndex
+		c.assertTrue(entryCount == 1, "the log has grown by %d entries, expected 1", entryCount)
+	})
+}
+
+func TestKnownIssueLargeEntriesStarveWritesOnASlowUplink(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runWithSlowLeader(t, func(c *cluster, leader *host) {
+		c.prepareLargeBatches(leader, 16)
+		c.RunFor(time.Second)
+		if c.storeFirstObject().result != resultOK {
+			violation = errors.New("a store has failed behind the large entries of others")
+		}
 	})
 	testassert.ExpectKnownIssue(t, violation)
+}
+
+func TestLeaderThatFailsDuringALargeBatchIsReplaced(t *testing.T) {
+	t.Parallel()
+	runPausedScript(t, minimalShape, func(c *cluster) {
+		leader, followers := c.getRoles()
+		for _, h := range followers {
+			leader.process.Run(func() { leader.process.Reactor.Notify(h.record.ID, &protocol.RaftBatch{NextBatchDelay: time.Hour}) })
+		}
+		c.dropMessages(func(from, _ *host, message protocol.Message) bool {
+			batch, isRaft := message.(*protocol.RaftBatch)
+			return from == leader && (!isRaft || batch.NextBatchDelay == 0)
+		})
+		c.waitForCondition(25*time.Second, "a follower leads", func() bool { return slices.ContainsFunc(followers, isLeader) })
+	})
 }

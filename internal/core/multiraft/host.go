@@ -49,6 +49,7 @@ type Host struct {
 	outbox       []outgoingBatch
 	unsentRounds []*idleRound
 	sentRounds   []*idleRound // Unanswered, oldest first.
+	largeBatches *largeBatches
 	monitorStore *monitorStore
 	removalPolls removalPollQueue
 	listedPolls  *reactor.CallQueue // Nil before the first round. See enqueueRound.
@@ -83,7 +84,7 @@ func NewHost(config Config) (*Host, error) {
 	r, table := config.Reactor, config.Table
 	h := &Host{
 		reactor: r, table: table, decoder: config.Decoder, volatileWatermarks: config.VolatileWatermarks,
-		replicas:        map[protocol.GroupID]*Replica{},
+		replicas: map[protocol.GroupID]*Replica{}, largeBatches: newLargeBatches(r),
 		beginLeadership: config.BeginLeadership, handleLeaderChange: config.HandleLeaderChange,
 	}
 	h.tickTimer = r.NewTimer(h.tickReplicas)

@@ -32,6 +32,9 @@ func (h *Host) enqueuePacket(peer protocol.PeerID, packet protocol.RaftPacket) {
 
 func (h *Host) flushOutbox() {
 	for _, outgoing := range h.outbox {
+		if outgoing.size >= minLargeBatchSize {
+			h.largeBatches.announceBatch(outgoing.peer, estimateSendDuration(h.outbox, h.GetUplink()))
+		}
 		h.reactor.Notify(outgoing.peer, outgoing.batch)
 	}
 	clear(h.outbox)
@@ -94,6 +97,7 @@ func (r *Replica) sendPacket(peer protocol.PeerID, message *raftpb.Message) {
 }
 
 func (h *Host) handleRaftBatch(request reactor.Request, batch *protocol.RaftBatch) {
+	h.largeBatches.recordBatch(request.Caller.ID, batch)
 	switch {
 	case len(batch.IdleGroups) > 0:
 		h.handleIdleRound(request.Caller.ID, batch)

@@ -61,15 +61,16 @@ func (e *electionTimer) recordLeaderMessage(sender protocol.ReplicaID) {
 func (e *electionTimer) isAwaitingSlowLeader() bool {
 	r := e.replica
 	delay := min(leaderGapFactor*(e.leaderGap.length-2*timing.TickInterval), maxElectionDelay)
-	return r.leader != 0 && r.leadership == nil && e.leaderGap.stalls.duration <= maxStallDuration && e.reactor.GetNow()-r.lastLeaderTime < delay
+	isWithinGap := e.leaderGap.stalls.duration <= maxStallDuration && e.reactor.GetNow()-r.lastLeaderTime < delay
+	return r.leader != 0 && r.leadership == nil && (isWithinGap || r.host.largeBatches.isReceiving(r.GetLeaderPeer()))
 }
 
 // markSlowFollowersActive keeps an overloaded leader from stepping down because it reads its followers' responses late.
-// For as long as its own slowdown extends the election timeout, Raft gets a response that confirms no read and no entry.
+// For as long as its own slowdown or a large batch extends the election timeout, Raft gets a response that confirms no read and no entry.
 func (l *Leader) markSlowFollowersActive() {
 	delay := min(2*(l.reactor.ScaleTimeout(timing.ElectionTimeout)-timing.ElectionTimeout), maxElectionDelay)
 	for _, member := range l.GetGroupConfig().Members {
-		if idleDuration := l.GetIdleDuration(member); idleDuration > 3*timing.TickInterval && idleDuration < delay {
+		if idleDuration := l.GetIdleDuration(member); idleDuration > 3*timing.TickInterval && (idleDuration < delay || l.replica.host.largeBatches.isSending(member.Peer)) {
 			// Raft returns an error only for a member that it does not know yet.
 			_ = l.replica.node.Step(&raftpb.Message{
 				Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(member.Replica)), To: new(uint64(l.replica.id)), Term: new(l.replica.term),

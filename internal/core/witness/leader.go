@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"time"
 
@@ -26,7 +27,8 @@ type proposalKey struct {
 
 // proposal is an unapplied command, and the requests that wait for it.
 type proposal struct {
-	deletion   *protocol.Delete // Nil for any other command.
+	deletion   *protocol.Delete       // Nil for any other command.
+	store      *protocol.PrepareStore // Likewise.
 	isAbort    bool
 	proposedAt reactor.Instant
 	replies    []func(protocol.Message)
@@ -56,6 +58,7 @@ func (l *Leader) ProposeCommand(caller protocol.Caller, command protocol.Command
 	}
 	key := proposalKey{caller, sha256.Sum256(protocol.Encode(&protocol.Operation{Message: command}))}
 	deletion, _ := command.(*protocol.Delete)
+	store, _ := command.(*protocol.PrepareStore)
 	_, isAbort := command.(*protocol.Abort)
 	switch pending, group := l.proposals[key], l.GetGroupConfig().Group; {
 	case pending != nil && len(pending.replies) < limit:
@@ -65,8 +68,21 @@ func (l *Leader) ProposeCommand(caller protocol.Caller, command protocol.Command
 	case deletion != nil && l.mayHaveUnappliedKey(deletion):
 		reply(protocol.NewError(protocol.CodeOverloaded, "group %d may have an uncommitted delete with the same key", group))
 	default:
-		l.appendCommand(key, command, &proposal{deletion: deletion, isAbort: isAbort, proposedAt: l.reactor.GetNow(), replies: []func(protocol.Message){reply}})
+		l.appendCommand(key, command, &proposal{deletion: deletion, store: store, isAbort: isAbort, proposedAt: l.reactor.GetNow(), replies: []func(protocol.Message){reply}})
 	}
+}
+
+// FindUnappliedStore returns the proposed form of an attempt that caller repeats, or nil.
+func (l *Leader) FindUnappliedStore(caller protocol.Caller, request *protocol.PrepareStore) (found *protocol.PrepareStore) {
+	var proposedAt reactor.Instant
+	for key, pending := range l.proposals {
+		isRepeated := pending.store != nil && key.caller == caller && pending.store.Token.Request == request.Token.Request && pending.store.Attempt == request.Attempt
+		// The order only keeps the choice deterministic.
+		if isRepeated && (found == nil || cmp.Or(cmp.Compare(pending.proposedAt, proposedAt), cmp.Compare(pending.store.Receiver, found.Receiver)) < 0) {
+			found, proposedAt = pending.store, pending.proposedAt
+		}
+	}
+	return found
 }
 
 func (l *Leader) appendCommand(key proposalKey, command protocol.Command, added *proposal) {

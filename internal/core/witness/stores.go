@@ -27,6 +27,8 @@ const (
 	assignmentTimeShare = 0.2
 	// acceptanceLifetime is short, because a store to a collector that a split has cut off waits for the timeout of its Commit.
 	acceptanceLifetime = 250 * time.Millisecond
+	// Below minSharedStoreSize, a second entry for a repeated PrepareStore costs little, and confirms the leader.
+	minSharedStoreSize = 16 << 10
 )
 
 // placer chooses the first holders of stores, and gives holders their placement hints.
@@ -47,6 +49,9 @@ type searchBudget struct {
 // prepareStore proposes a store once a candidate has accepted an offer. That shows that the receiver can reach
 // this leader with its Commit, which a client that reaches both sides of a split could not tell.
 func (p *placer) prepareStore(caller protocol.Caller, request *protocol.PrepareStore, timeout time.Duration, reply replyFunc) {
+	if p.answerRepetition(caller, request, reply) {
+		return
+	}
 	if p.searchCount == maxPrepareProposalCount {
 		reply(protocol.NewError(protocol.CodeOverloaded, "group %d is finding receivers for %d stores", p.group, p.searchCount))
 		return
@@ -63,6 +68,9 @@ func (p *placer) prepareStore(caller protocol.Caller, request *protocol.PrepareS
 	}
 	p.findReceiver(request, budget, func(receiver protocol.PeerID) {
 		p.searchCount--
+		if p.answerRepetition(caller, request, reply) {
+			return
+		}
 		if receiver == 0 {
 			reply(protocol.NewError(protocol.CodeNoReceiver, "no peer is eligible to hold objects of group %d", p.group))
 			return
@@ -74,6 +82,25 @@ func (p *placer) prepareStore(caller protocol.Caller, request *protocol.PrepareS
 		placed.Items = p.leader.GetLedger().GetCollections().RedactOutdatedItems(placed.Items)
 		p.leader.ProposeCommand(caller, &placed, min(p.getPrepareLimit(), p.leader.GetLedger().GetFreeStoreCount(placed.Token)), reply)
 	})
+}
+
+// answerRepetition reports whether a large attempt already has an entry, whose reply it then shares. Another
+// search would choose another receiver, and so append the whole batch again to a log that is already slow.
+func (p *placer) answerRepetition(caller protocol.Caller, request *protocol.PrepareStore, reply replyFunc) bool {
+	if request.Msgsize() < minSharedStoreSize || !p.leader.IsCurrent() {
+		return false
+	}
+	if proposed := p.leader.FindUnappliedStore(caller, request); proposed != nil {
+		p.leader.ProposeCommand(caller, proposed, maxPrepareProposalCount, reply)
+		return true
+	}
+	// That entry has committed, so even a deposed leader sends only what could be its delayed reply.
+	pending := p.leader.GetLedger().GetTransfers().FindStore(request.Token.Request)
+	isPrepared := pending != nil && pending.Sender == caller.ID && pending.Attempt == request.Attempt
+	if isPrepared {
+		reply(pending.GetPrepared())
+	}
+	return isPrepared
 }
 
 // findReceiver passes the first holder for a store to done, or zero if no peer is eligible.
