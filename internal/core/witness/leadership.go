@@ -157,7 +157,7 @@ func (l *leadership) executeRequest(caller protocol.Caller, body protocol.Messag
 	case *protocol.GetPlacementHints:
 		reply(l.placer.getHints())
 	case *protocol.ReleaseWitness:
-		l.repairer.checkReleaseRequest(caller.ID, request.Peer)
+		l.repairer.releaseRequest.checkRequest(l.leaderContext, caller.ID, request.Peer)
 		reply(&protocol.Done{})
 	case *protocol.GetGroupStatus:
 		l.reader.answerConfirmed(reply, func() protocol.Message { return l.planner.completeStatus(l.reader.getGroupStatus(caller, request)) })

@@ -26,7 +26,7 @@ type receiverProbe struct {
 	expiresAt     reactor.Instant
 }
 
-func (r *repairer) hasUnhealthyMember() bool {
+func hasUnhealthyMember(r leaderContext) bool {
 	return slices.ContainsFunc(r.leader.GetGroupConfig().Members, func(member protocol.Member) bool {
 		return !r.table.Peers.IsEligible(member.Peer) || !r.leader.IsResponsive(member)
 	})
@@ -35,7 +35,7 @@ func (r *repairer) hasUnhealthyMember() bool {
 // releaseReceiver reports whether it removed a healthy follower, because an evacuating holder reaches no other eligible peer.
 func (r *repairer) releaseReceiver() bool {
 	members := r.leader.GetGroupConfig().Members
-	if len(members) <= protocol.MinVoterCount || r.table.Peers.GetEligibleCount() >= len(members)+minNonWitnessCount || r.hasUnhealthyMember() {
+	if len(members) <= protocol.MinVoterCount || r.table.Peers.GetEligibleCount() >= len(members)+minNonWitnessCount || hasUnhealthyMember(r.leaderContext) {
 		return false
 	}
 	if r.reactor.GetNow() >= r.receiverProbe.expiresAt {

@@ -33,16 +33,16 @@ func getEvacuatedByteCount(r leaderContext, holder protocol.PeerID) int64 {
 	return 0
 }
 
-// checkReleaseRequest records the request of holder, unless a non-witness accepts an offer of all its bytes.
-func (r *repairer) checkReleaseRequest(holder, witness protocol.PeerID) {
-	byteCount := min(getEvacuatedByteCount(r.leaderContext, holder), protocol.MaxObjectSize)
+// checkRequest records the request of holder, unless a non-witness accepts an offer of all its bytes.
+func (q *releaseRequest) checkRequest(r leaderContext, holder, witness protocol.PeerID) {
+	byteCount := min(getEvacuatedByteCount(r, holder), protocol.MaxObjectSize)
 	if byteCount == 0 {
 		return
 	}
 	var probePeers func(peers []protocol.PeerID)
 	probePeers = func(peers []protocol.PeerID) {
 		if len(peers) == 0 {
-			r.releaseRequest = releaseRequest{holder: holder, witness: witness, expiresAt: r.reactor.GetNow() + releaseRequestLifetime}
+			*q = releaseRequest{holder: holder, witness: witness, expiresAt: r.reactor.GetNow() + releaseRequestLifetime}
 			return
 		}
 		offer := &protocol.Offer{Group: r.group, Purpose: protocol.PurposeEvacuation, ObjectCount: 1, ByteCount: byteCount}
@@ -61,7 +61,7 @@ func (r *repairer) checkReleaseRequest(holder, witness protocol.PeerID) {
 // The group recruits no successor while the request lasts, because that one's copies would take the space.
 func (r *repairer) releaseRequestedVoter() bool {
 	request, route := r.releaseRequest, r.leader.GetGroupConfig()
-	if r.reactor.GetNow() >= request.expiresAt || getEvacuatedByteCount(r.leaderContext, request.holder) == 0 || r.hasUnhealthyMember() {
+	if r.reactor.GetNow() >= request.expiresAt || getEvacuatedByteCount(r.leaderContext, request.holder) == 0 || hasUnhealthyMember(r.leaderContext) {
 		return false
 	}
 	member, isMember := route.FindPeer(request.witness)
