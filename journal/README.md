@@ -173,6 +173,7 @@ Start with [Raft groups](raft-groups.md), [epoch keys](epoch-keys.md) and [the s
 - [Final check of the promises](final-promise-check.md)
 - [Intermittent test failures](test-stability.md)
 - [Review of the stated limits](stated-limits.md)
+- [The limits that remain, checked against their statements](remaining-limits.md)
 - [Review of the changed tests](changed-tests.md)
 - [A limit that held only for five schedules](lateness-at-high-load.md)
 - [Four unexplained observations](stall-leads.md)

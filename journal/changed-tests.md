@@ -714,3 +714,10 @@ The last changes of the previous section had no second reader:
 | `TestClassesAndParityMakeNoDocumentLateOnHomeLinks` | [Its derivations had up to five times the rate of real ones](bugs/simulated-derivations-overloaded-uplinks.md). | They share one rate. Every limit is unchanged. The `mixed` case still fails for a late document, but misses its share of protected ones, and is now `TestKnownIssueParityStaysOnItsEncodersOnMixedUplinks`. |
 | The mutation that keeps a stripe's offset with new sources | `chooseSources` became a method. | The same mutation of the new text. |
 | `TestKnownIssueLargeEntriesDeposeALeaderOnASlowUplink`, `TestKnownIssueInvitationHasNoIPv6AddressOfItsContacts` | Fixed. | Inverted and renamed. `TestKnownIssueLargeEntriesStarveWritesOnASlowUplink` shows what remains of the first. |
+
+## Seized keys, misread labels and the count of a recovery
+
+| Test | Change |
+|---|---|
+| The tests that call `ExpectAdoption`, and `TestEveryDocumentSurvivesTheLossOfItsMajorityAndItsHolder` | Stricter: a first run must report the exact `adopted_count`. A later run races with the leader, so `TestResumedRecoveryCountsTheCopiesOfAReturningHolder` checks its exact count in the simulator. |
+| `destroyLargestHolder` of the encoder's tests, and the fixture of the Raft messages | A wait became a function, and the fixture got an optional answer. No check has changed. |

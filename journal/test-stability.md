@@ -95,7 +95,7 @@ invitation's contacts, which have no format version and so are ineligible. It as
 ## A recovery reported 289 of 301 documents as adopted
 
 None was unrecovered. The first guess was that the leader had adopted the others, but it resumes a recovery only after the administrator's run has recorded its peers. The remaining explanation, which was not reproduced,
-is a repeated `Adopt` for one holder, whose answer is `CodeAlreadyApplied`. A run that started the generation now counts that too. A copy can still move between the two attempts, so the tests take the exact count from the ledger.
+is a repeated `Adopt` for one holder, whose answer is `CodeAlreadyApplied`. A run that started the generation now counts that too. A copy can still move between the two attempts, so the tests take the exact count from the ledger. [That case was later reproduced and fixed.](bugs/adopted-count-omits-moved-copies.md)
 
 ## Margins
 

@@ -14,3 +14,31 @@
   Both rules were dropped, because they break a promise under ordinary faults to resist a peer that lies, which the threat model excludes. Telling the two apart needs a chain of configurations, each signed by a majority of the one before. That is a new protocol.
 - **Cost:** None.
 - **Test:** `TestKnownIssueForgedRouteAdmitsAnOutsiderToALeaderlessReplica`. `TestVoterThatMissedTwoReplacementsFormsAMajorityWithANewMember` is the script.
+
+## A second attempt
+
+A forged route does more than stop a group. If it lists only the forger, who then answers the poll, a replica of a healthy group deletes its log. With a later generation, it first sends the forger its ledger, which has the member keys.
+`TestKnownIssueForgedRouteRemovesAReplicaOfAHealthyGroup` shows both removals.
+
+| Rule | Result |
+|---|---|
+| A trusted replica is neither deleted nor superseded while a majority of its own configuration answers, trusted, with that same configuration. | Built. Both removals ended, and 112 simulator tests of recovery, removal and restored witnesses passed on one seed. A new script then failed: after a recovery during a split, the former witnesses confirm each other for good, and never merge their ledgers. It is `TestRunningMajorityYieldsToAGenerationThatBeganDuringASplit`. |
+| That rule within one generation only. | Not shipped, since the forger would state a later generation. |
+| Believe a route once two of its voters have applied it. | Not built. The forger can lead a group of its own, and recruit honest peers that then say so. |
+| Accept a later generation only if two peers have granted its claim, which only an administrator obtains. | Not built. With the first rule it would protect the logs of trusted replicas. Tables, holders and clients would still follow the route. |
+
+Every reader of a route needs the proof, so it must travel with the route: an administrator's signature for a generation, and within one the chain of configurations.
+
+## What one seized key can do until it is revoked
+
+The first two rows have tests. The others come from reading the code.
+
+| With | It can |
+|---|---|
+| A route that lists it | Send Raft messages to a replica that hears no leader, and disqualify it |
+| A route that omits the members | Stop any group, have its replicas deleted, and get their ledgers |
+| That route, as its leader | Tell holders that their copies are obsolete, and clients that a document does not exist. Parity does not help, because its rows are wiped in the same way. |
+| The highest generation | Prevent every later recovery of that group, also after its revocation |
+| A peer record with the highest revision | Keep that peer absent, departed or at a wrong address for good |
+
+So a modified peer can destroy the archive. It still cannot read or forge a document, or give an order. A seized machine that is switched off, or runs the shipped program, does none of this.

@@ -35,6 +35,8 @@ type messageFixture struct {
 	// polledWatermarks are in every answer of a peer outside the group.
 	polledWatermarks []protocol.Watermark
 	hasRebooted      bool
+	// nonMemberAnswer, if not nil, replaces the answer of nonMemberID.
+	nonMemberAnswer *protocol.ReplicaState
 }
 
 type idleObserver struct{}
@@ -53,6 +55,8 @@ func (f *messageFixture) Send(destination protocol.PeerID, envelope protocol.Env
 	answer := &protocol.ReplicaState{Route: initialRoute, Watermarks: f.polledWatermarks}
 	if member, isMember := initialRoute.FindPeer(destination); isMember {
 		answer = &protocol.ReplicaState{Replica: member.Replica, Route: initialRoute, Term: 1, LastTerm: 1, LastIndex: BootstrapIndex, Leader: leaderID}
+	} else if destination == nonMemberID && f.nonMemberAnswer != nil {
+		answer = f.nonMemberAnswer
 	}
 	f.reactor.Defer(func() {
 		f.reactor.Deliver(protocol.Caller{ID: destination, Role: protocol.RolePeer},
@@ -194,6 +198,25 @@ func TestKnownIssueForgedRouteAdmitsAnOutsiderToALeaderlessReplica(t *testing.T)
 		violation = errors.New("a peer outside the group has disqualified a replica")
 	}
 	testassert.ExpectKnownIssue(t, violation)
+}
+
+// The other members keep answering with the true route. A superseded replica hands its ledger to the forger, and is then deleted.
+func TestKnownIssueForgedRouteRemovesAReplicaOfAHealthyGroup(t *testing.T) {
+	for name, generation := range map[string]protocol.Generation{"same generation": 0, "later generation": 1} {
+		t.Run(name, func(t *testing.T) {
+			f := newMessageFixture(t)
+			replica := f.GetReplica(0)
+			forged := protocol.GroupConfig{Position: protocol.NewPosition(generation, 100), Members: []protocol.Member{{Peer: nonMemberID, Replica: nonMemberID}}}
+			f.nonMemberAnswer = &protocol.ReplicaState{Replica: nonMemberID, Route: forged}
+			f.table.Routes.MergeGroupConfig(forged)
+			f.advanceTime(timing.ElectionTimeout)
+			var violation error
+			if replica.IsDeleted() || replica.IsSuperseded() {
+				violation = errors.New("one peer outside the group has removed a replica")
+			}
+			testassert.ExpectKnownIssue(t, violation)
+		})
+	}
 }
 
 func TestEmptyReplicaAcceptsOnlyTheSnapshotOfAWitness(t *testing.T) {
