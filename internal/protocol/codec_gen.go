@@ -24795,8 +24795,8 @@ func (z VersionState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendBool(o, z.IsConnected)
 	o = msgp.AppendDuration(o, z.Epoch)
 	o = msgp.AppendBool(o, z.RotationPaused)
@@ -24865,6 +24865,7 @@ func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsGatherer)
+	o = msgp.AppendInt(o, z.AuthorityRevocationCount)
 	return
 }
 
@@ -25113,6 +25114,14 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AuthorityRevocationCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AuthorityRevocationCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -25155,7 +25164,7 @@ func (z *View) Msgsize() (s int) {
 	for za0008 := range z.KeyGrants {
 		s += z.KeyGrants[za0008].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.IntSize
 	return
 }
 

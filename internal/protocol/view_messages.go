@@ -62,6 +62,8 @@ type View struct {
 	KeyGrants   []KeyGrant
 
 	IsGatherer bool // The peer accepts GatherRecords.
+	// AuthorityRevocationCount counts the credentials that the authority has revoked. A revocation can become void only when it grows.
+	AuthorityRevocationCount int
 }
 
 // GroupGeneration is the newest known generation of a group.

@@ -104,6 +104,35 @@ func TestRunningClientReadsFromAHolderWhoseRevocationIsVoid(t *testing.T) {
 	})
 }
 
+func TestRunningClientTrustsOnlyThePeerWhoseRevocationIsVoid(t *testing.T) {
+	t.Parallel()
+	size := spareShape
+	size.epoch = time.Hour
+	runScript(t, size, func(c *cluster) {
+		c.installAuthority()
+		c.loadObjects(smallObjectSize)
+		holder, witness, cl := c.getHolder(c.objects[0]), c.listWitnesses()[0], c.clients[0]
+		seized := c.listHosts(func(h *host) bool { return h != holder && !c.isWitness(h, 0) })[0]
+		c.revokeHosts(witness, holder, seized)
+		c.RunFor(5 * time.Second)
+		mergeContacts := func() { // As in a reply that names both.
+			cl.router.MergeContacts(witness.table.Peers.AppendContacts(nil, holder.record.ID, seized.record.ID))
+		}
+		cl.process.Run(mergeContacts)
+		c.RunFor(2 * time.Minute)
+		c.assertTrue(cl.table.Peers.IsRetired(holder.record.ID), "the client has forgotten the revocation of %s before it is void", holder)
+
+		signer := directory.Signer{Kind: protocol.SignerAuthority, Key: authorityKey}
+		witness.saveOrder(signer.SignOrder(protocol.Order{Kind: protocol.OrderRevoke, Serial: 1, Peers: []protocol.PeerID{seized.record.ID}}))
+		c.waitForCondition(5*time.Minute, "the client trusts the reinstated peer", func() bool { return !cl.table.Peers.IsRetired(holder.record.ID) })
+		c.assertResult(c.readFirstObject(), resultOK)
+		cl.process.Run(mergeContacts)
+		record, _ := cl.table.Peers.GetPeer(holder.record.ID)
+		c.assertTrue(record.Address == holder.record.Address, "the client has the address %q, expected %q", record.Address, holder.record.Address)
+		c.assertTrue(cl.table.Peers.IsRetired(seized.record.ID), "the client has forgotten the valid revocation of %s", seized)
+	})
+}
+
 func TestRevokedMajorityKeepsItsLogsAndCommitsNothing(t *testing.T) {
 	t.Parallel()
 	runScript(t, spareShape, func(c *cluster) {

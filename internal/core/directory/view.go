@@ -119,6 +119,7 @@ func (t *Table) GetView(caller protocol.Caller, request *protocol.GetView) (*pro
 		return nil, protocol.NewError(protocol.CodeInvalid, "request names %d routes, expected at most %d", len(request.KnownRoutes), t.archive.GroupCount)
 	}
 	view := t.Orders.GetSettings().createView()
+	view.AuthorityRevocationCount = len(t.Orders.effects.revokedByAuthority)
 	if caller.Role != protocol.RolePeer && !request.OmitsContacts {
 		view.Contacts = t.Peers.AppendContacts(nil, slices.DeleteFunc(t.SamplePeers(caller.ID), t.Peers.IsAbsent)...)
 	}
@@ -151,5 +152,28 @@ func (t *Table) GetView(caller protocol.Caller, request *protocol.GetView) (*pro
 func (p *Peers) MergeContacts(contacts []protocol.PeerRecord) {
 	for _, contact := range contacts {
 		p.MergePeer(contact)
+	}
+}
+
+// ListRetiredContacts returns the peers that MergeContacts has stored as retired.
+func (p *Peers) ListRetiredContacts() (peers []protocol.PeerID) {
+	for index := range p.GetUnexpiredCount() {
+		if record := p.GetPeerAt(index); isRetiredContact(record) {
+			peers = append(peers, record.ID)
+		}
+	}
+	return peers
+}
+
+func isRetiredContact(record protocol.PeerRecord) bool {
+	return record.Revision == math.MaxInt64 && record.State == protocol.PeerLeft
+}
+
+// ResetRetiredContact replaces such a contact by a record that yields to every other.
+func (p *Peers) ResetRetiredContact(id protocol.PeerID) {
+	if previous, _ := p.GetPeer(id); isRetiredContact(previous) {
+		record := protocol.PeerRecord{ID: id}
+		p.storePeer(&record, false)
+		p.feed.replaceDigest(getPeerBucket(id), hashPeer(&previous), hashPeer(&record))
 	}
 }

@@ -71,6 +71,7 @@ type viewer struct {
 	generations map[protocol.GroupID]protocol.Generation
 	usedGroups  map[protocol.GroupID]*usedGroup
 	retired     map[protocol.PeerID]bool
+	recheck     retirementRecheck
 	responsive  []Contact // The last peers that sent a view, connected ones first.
 	dialCounts  map[protocol.PeerID]int
 	gatherers   map[protocol.PeerID]bool // The connected peers whose last view had IsGatherer.
@@ -216,10 +217,13 @@ func (v *viewer) compareViews() {
 	for _, candidate := range poll.untried {
 		poll.request.Peers = append(poll.request.Peers, candidate.ID)
 	}
+	rechecked := v.takeRecheckedPeers(protocol.MaxViewPeerCount - len(poll.request.Peers))
+	poll.request.Peers = append(poll.request.Peers, rechecked...)
 	for _, group := range slices.Sorted(maps.Keys(v.usedGroups)) {
 		poll.request.KnownRoutes = append(poll.request.KnownRoutes, protocol.GroupPosition{Group: group, Position: v.getRoutePosition(group)})
 	}
 	poll.done = func(views []peerView, err error) {
+		v.finishRecheck(rechecked, views)
 		if err == nil && v.IsAdministrator {
 			v.pullDirectory(views)
 		} else {
