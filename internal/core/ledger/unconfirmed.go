@@ -98,8 +98,8 @@ func (l *Ledger) failsPrecondition(item *protocol.StoreItem) bool {
 }
 
 // refusesItem reports whether the record or the state of a collection rules out the commit of item.
-func (l *Ledger) refusesItem(item *protocol.StoreItem) bool {
-	current := l.records.FindObject(item.Object)
+func (p *projection) refusesItem(item *protocol.StoreItem) bool {
+	l, current := p.ledger, p.ledger.records.FindObject(item.Object)
 	return l.failsPrecondition(item) || current != nil && l.collections.IsUnderHold(item.Object) || l.collections.CheckItem(item, current) != protocol.CodeOK
 }
 
@@ -107,7 +107,7 @@ func (l *Ledger) refusesItem(item *protocol.StoreItem) bool {
 // that out, because a deposed leader appends those for transfers that its successor commits and acknowledges.
 func (p *projection) isLive(ref protocol.CopyRef) bool {
 	item := p.openItems[ref]
-	return p.observeRecord(ref.Object) == ref.Version || item != nil && ref.Version > p.highestVersions[ref.Object] && !p.ledger.refusesItem(item)
+	return p.observeRecord(ref.Object) == ref.Version || item != nil && ref.Version > p.highestVersions[ref.Object] && !p.refusesItem(item)
 }
 
 // reportVersions marks the versions that have ended in the projection as uncommitted, and lists those that it has recorded.
