@@ -208,8 +208,10 @@ func (c *cluster) mayLackSpace() bool {
 func (t toleranceOracle) getRequiredTolerance(change stripeChange) int {
 	c, isRelease := t.cluster, len(change.removedRows) > 0 && !change.isRemoved
 	switch {
-	case (change.isRemoved || len(change.endedMembers) > 0) && c.GetNow() < t.staging.parityOffUntil:
+	case change.isRemoved && c.GetNow() < t.staging.parityOffUntil:
 		return -1
+	case len(change.endedMembers) > 0 && c.GetNow() < t.staging.parityOffUntil:
+		return 0
 	case !t.parity.claimedStripes[change.before.id], isRelease && slices.ContainsFunc(change.removedRows, func(row shardFacts) bool { return row.holder.node.IsEvacuating() }):
 		return 0
 	case !t.parity.establishedStripes[change.before.id], (isRelease || len(change.endedMembers) > 0) && c.mayLackSpace(), len(change.endedMembers) > 0 && len(t.listUnfilledMembers(change)) == 0:
@@ -243,7 +245,7 @@ func (t toleranceOracle) checkStayingDocument(before, after *documentFacts, chan
 		}
 	}
 	unfilled := t.listUnfilledMembers(change)
-	if len(unfilled) == 0 || c.mayLackSpace() || !t.parity.establishedStripes[change.before.id] {
+	if len(unfilled) == 0 || c.mayLackSpace() || c.GetNow() < t.staging.parityOffUntil || !t.parity.establishedStripes[change.before.id] {
 		return
 	}
 	if spareCount := after.measureBestStripe(func(stripe *stripeFacts) int { return stripe.countSpares(t.mayRemain) }); spareCount < minWriteSpareCount {

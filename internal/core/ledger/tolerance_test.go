@@ -202,6 +202,56 @@ func TestStripeStaysUntilItsSuccessorHasTheTarget(t *testing.T) {
 	expectEqual(t, "stripe count", f.stripes.GetStripeCount(), 1)
 }
 
+// Each stripe has all its rows on another holder, so only both together let the member in slot 0 survive a further loss.
+func TestWeakStripeStaysBesideAWeakSuccessorOfAnUnavailableMember(t *testing.T) {
+	for name, markHolders := range map[string]func(*fixture, ...protocol.Slot){"missing": (*fixture).markMissing, "lost": (*fixture).markLost} {
+		t.Run(name, func(t *testing.T) {
+			f, removal := newTolerantFixture(t, 1), &protocol.RemoveParity{Stripes: []protocol.StripeID{1}}
+			f.establishStripe(2)
+			f.moveRows(1, peerA, rowSlots...)
+			f.moveRows(2, peerB, rowSlots...)
+			markHolders(f, 0)
+			f.applyCommand(witnessPeer, removal)
+			expectEqual(t, "stripe count beside a weak successor", f.stripes.GetStripeCount(), 2)
+			expectEqual(t, "row count after an evacuation", f.releaseRows(true), 1)
+
+			f.moveRows(2, getSlotHolder(8), 8)
+			f.applyCommand(witnessPeer, removal)
+			expectEqual(t, "stripe count beside a protecting successor", f.stripes.GetStripeCount(), 1)
+		})
+	}
+}
+
+func TestParityOffKeepsTheShardsOfUnavailableMembers(t *testing.T) {
+	newFixtureWithoutParity := func(t *testing.T) *fixture {
+		f := newTolerantFixture(t, 6)
+		f.setPolicy(protocol.ParityPolicy{TargetTolerance: 6, IsOff: true})
+		return f
+	}
+	t.Run("delete beside a decodable member", func(t *testing.T) {
+		f := newFixtureWithoutParity(t)
+		f.markMissing(0, 8, 9, 10, 11, 12, 13)
+		f.expectCodes(f.deleteObject(slotNames[1]), protocol.CodeOK)
+		f.expectCodes(f.deleteObject(slotNames[2]), protocol.CodeOverloaded)
+		f.applyCommand(witnessPeer, &protocol.MarkHolders{Returned: listSlotHolders(0)})
+		f.expectCodes(f.deleteObject(slotNames[2]), protocol.CodeOK)
+	})
+	t.Run("delete beside a stranded member", func(t *testing.T) {
+		f := newFixtureWithoutParity(t)
+		f.markMissing(0, 14, 15)
+		f.markLost(8, 9, 10, 11, 12, 13)
+		f.expectCodes(f.deleteObject(slotNames[1]), protocol.CodeOK)
+		f.expectCodes(f.deleteObject(slotNames[2]), protocol.CodeOverloaded)
+	})
+	t.Run("release", func(t *testing.T) {
+		f := newFixtureWithoutParity(t)
+		f.markMissing(0)
+		expectEqual(t, "row count beside a missing member", f.releaseRows(false), 1)
+		f.applyCommand(witnessPeer, &protocol.MarkHolders{Returned: listSlotHolders(0)})
+		expectEqual(t, "row count after its return", f.releaseRows(false), 0)
+	})
+}
+
 func TestSurplusRowStaysWhileTheTargetNeedsIt(t *testing.T) {
 	f, removal := newTolerantFixture(t, 1), &protocol.RemoveParity{Objects: []protocol.ObjectID{getRowID(1, 1)}}
 	f.runDerivation(protocol.StripePlan{ID: 1, ParitySlots: 1 << 1})

@@ -19,6 +19,8 @@ const soundSpareCount = protocol.SpareShardCount - 2
 var (
 	readableMargin  = margin{0, 0, noLimit, noLimit}
 	protectedMargin = margin{1, 1, noLimit, noLimit}
+	// decodableMargin keeps an unavailable member decodable, whether or not its holder returns.
+	decodableMargin = margin{1, 0, noLimit, noLimit}
 )
 
 // GetPolicy returns the last policy that the leader has logged.
@@ -127,10 +129,12 @@ func (g Guard) isReleasable(row *records.Object, isEvacuation, mayLackMembers bo
 	switch {
 	case g.usesFormat1():
 		return s.isReleasableInFormat1(row.Label.Object.GetSlot())
-	case g.table.policy.IsOff || row.Damage == protocol.CodeCorrupt || row.Damage == protocol.CodeMissing:
+	case row.Damage == protocol.CodeCorrupt || row.Damage == protocol.CodeMissing:
 		return true
 	case mayLackMembers:
 		return false
+	case g.table.policy.IsOff && !isEvacuation:
+		return g.admitsRemoval(s, removed, keepUpTo(decodableMargin))
 	case isEvacuation || g.table.policy.TargetTolerance == 0:
 		return g.admitsRemoval(s, removed, keepUpTo(readableMargin))
 	case !g.mayBeEstablished(s):

@@ -212,9 +212,17 @@ func (g Guard) admitsChange(s *Stripe, c change) bool {
 	return g.admitsChangeOf(s, recorded, c) && (projected == recorded || g.admitsChangeOf(s, projected, c))
 }
 
+// selectGuardedMembers returns the members that have a floor. With parity off, the available ones rely on their own copies.
+func (g Guard) selectGuardedMembers(s *Stripe) protocol.SlotSet {
+	if g.table.policy.IsOff {
+		return s.Members &^ s.AvailableMembers
+	}
+	return s.Members
+}
+
 func (g Guard) admitsChangeOf(s *Stripe, before shardMap, c change) bool {
 	after := before
-	staying := s.Members &^ c.apply(s, &after)
+	staying := g.selectGuardedMembers(s) &^ c.apply(s, &after)
 	oldMargins, newMargins := before.measureMargins(staying), after.measureMargins(staying)
 	for slot := range staying.IterateSlots() {
 		if floor := c.getFloor(oldMargins[slot]); !newMargins[slot].isAtLeast(floor) && !g.hasSuccessor(s, g.table.GetMember(s, slot), c, floor) {
@@ -225,8 +233,14 @@ func (g Guard) admitsChangeOf(s *Stripe, before shardMap, c change) bool {
 }
 
 // hasSuccessor reports whether a newer stripe than s, whose parity is dispersed, gives member the floor after c.
+//
+// Two stripes that each have a tolerance of 0 can depend on different holders, and then tolerate one loss together.
+// The successor must therefore protect an unavailable member. For an available one, both depend only on its own holder.
 func (g Guard) hasSuccessor(s *Stripe, member *records.Object, c change, floor margin) bool {
 	slot := member.Label.Object.GetSlot()
+	if !s.AvailableMembers.HasSlot(slot) {
+		floor.remainingTolerance, floor.availableTolerance = raiseZeroTolerance(floor.remainingTolerance), raiseZeroTolerance(floor.availableTolerance)
+	}
 	for newer := range g.table.IterateStripesOf(member) {
 		if newer == s {
 			break
@@ -242,4 +256,12 @@ func (g Guard) hasSuccessor(s *Stripe, member *records.Object, c change, floor m
 		}
 	}
 	return false
+}
+
+// raiseZeroTolerance returns 1 for 0, and any other tolerance unchanged.
+func raiseZeroTolerance(tolerance int) int {
+	if tolerance == 0 {
+		return 1
+	}
+	return tolerance
 }

@@ -27,7 +27,7 @@ func (g Guard) ListBlockedStores(objects ...protocol.ObjectID) []int {
 }
 
 func (g Guard) listBlocked(objects []protocol.ObjectID, includesPending bool) (indexes []int) {
-	if g.table.byID.Len() == 0 || g.table.policy.IsOff {
+	if g.table.byID.Len() == 0 {
 		return nil
 	}
 	written, documents := writtenSlots{}, make([]*records.Object, len(objects))
@@ -106,6 +106,8 @@ func (g Guard) getWriteFloor(s *Stripe, slot protocol.Slot, before margin) margi
 	// A row that stands in for the member is all that a fill can provide, so the write then passes although the target may be out of reach.
 	isFilled := (s.AvailableRows &^ s.EncoderRows).HasSlot(slot)
 	switch {
+	case g.table.policy.IsOff:
+		return before.limitTo(decodableMargin)
 	case !g.mayBeEstablished(s), g.table.policy.IsFull, isFilled && g.table.policy.TargetTolerance == 0:
 		return before.limitTo(protectedMargin)
 	case isFilled:
