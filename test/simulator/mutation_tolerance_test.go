@@ -35,6 +35,10 @@ var toleranceMutations = []mutation{
 		original: "case isInDanger:\n\t\treturn protocol.SpreadRemaining", replacement: "case isInDanger:\n\t\treturn protocol.SpreadUnchecked",
 	},
 	{
+		name: "T2 fatal handoff stays pending", file: "core/witness/parity_dispersal.go", tests: "TestHandoffIsAbortedIfUnappliedEntriesMakeItsReceiverFatal",
+		original: "d.proposeOwnCommand(&protocol.Abort{Transfer: prepared.Transfer})", replacement: "_ = prepared",
+	},
+	{
 		name: "T3 concentrated shards stay", file: "core/ledger/stripes/dispersal.go", tests: "TestToleranceSeedsOn20Peers",
 		original: "selected&getShardBit(shard.Label.Object) != 0 &&", replacement: "false &&",
 	},

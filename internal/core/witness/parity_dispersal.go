@@ -61,15 +61,15 @@ func (d *disperser) admitsHandoff(shard *records.Object, receiver protocol.PeerI
 	return d.getStripes().GetGuard().AdmitsHandoff(shard, receiver, target, d.unapplied) || d.isExempt(shard, target)
 }
 
-// recheckHandoff returns a replyFunc that aborts a prepared handoff whose receiver has become fatal since checkHandoff.
-// That can happen at the lowest level, which leaves no margin, and while a new leader lacks the entries of earlier terms.
+// recheckHandoff returns a replyFunc that aborts a prepared handoff whose receiver is fatal. checkHandoff sees no unapplied entry,
+// such as a delete or one of an earlier term, and admits the repetition of a request that a deposed leader has logged in that state.
 func (d *disperser) recheckHandoff(request *protocol.PrepareHandoff, reply replyFunc) replyFunc {
-	if request.Spread == protocol.SpreadUnchecked || request.Spread != protocol.SpreadRemaining && d.leader.HasAppliedEarlierTerms() {
+	if request.Spread == protocol.SpreadUnchecked {
 		return reply
 	}
 	return func(result protocol.Message) {
 		prepared, isPrepared := result.(*protocol.Prepared)
-		if !isPrepared || !d.checksHandoffs() {
+		if !isPrepared || d.getStripes().GetStripeCount() == 0 {
 			reply(result)
 			return
 		}
@@ -88,12 +88,10 @@ func (d *disperser) recheckHandoff(request *protocol.PrepareHandoff, reply reply
 	}
 }
 
-func (d *disperser) checksHandoffs() bool { return d.allowsParity() || d.encodesWhileClosed() }
-
 // checkHandoff returns nil if the receiver may have every copy.
 func (d *disperser) checkHandoff(sender protocol.PeerID, request *protocol.PrepareHandoff) (refusal *protocol.HandoffRefusal) {
 	table, stored := d.getStripes(), d.leader.GetLedger().GetRecords()
-	if request.Spread == protocol.SpreadUnchecked || table.GetStripeCount() == 0 || !d.checksHandoffs() {
+	if request.Spread == protocol.SpreadUnchecked || table.GetStripeCount() == 0 {
 		return nil
 	}
 	target, cursor := d.getSpreadTarget(request.Spread), stored.NewCursor()
