@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/core/recovery"
 	"custody/internal/protocol"
 )
 
@@ -82,5 +83,37 @@ func TestFormerHolderInDangerRescuesADocumentWhoseHoldersAreAway(t *testing.T) {
 		_, isStored := recorded.disk.copies[replaced]
 		c.assertTrue(!isStored, "peer %s has confirmed the wipe, but has copy %+v", recorded, replaced)
 		c.assertAllDocumentsAreRead()
+	})
+}
+
+// An evacuating holder quarantines an undecided copy of an earlier generation by itself, so the group does not list that copy.
+func TestFormerHolderConfirmsNoWipeOfAnUndecidedCopy(t *testing.T) {
+	t.Parallel()
+	runScript(t, repairShape, func(c *cluster) {
+		c.freezeFullStripes()
+		c.destroyWitnesses(c.getLeader())
+		c.runRecovery(recovery.Options{})
+		c.RunFor(10 * time.Second)
+		former, key := c.getHolder(c.objects[0]), c.oracle.objects[c.objects[0]].getCopyKey()
+		hasReportedDamage := false
+		c.holdMessages(func(from, to *host, message protocol.Message) bool {
+			isReport := from == former && isGroupRequest[*protocol.ReportDamage](from, to, message)
+			hasReportedDamage = hasReportedDamage || isReport
+			notification, isNotification := message.(*protocol.CopyNotification)
+			return isReport || isNotification && notification.RequestsVerification
+		})
+		former.disk.readErrorProbability = 1
+		former.process.Run(former.node.BeginStop)
+		c.waitForCondition(time.Minute, "the holder reports damage", func() bool { return hasReportedDamage })
+		c.RunFor(10 * time.Second)
+		removeCut := c.isolateHosts(former)
+		c.orderRebuildDelay(c.epoch)
+		c.waitForCondition(3*time.Minute, "the document is rebuilt", func() bool { return c.getHolder(c.objects[0]) != former })
+		c.RunFor(10 * time.Second) // The encoder hands the rebuilt document off.
+		removeCut()
+		c.RunFor(time.Minute)
+		_, isStored := former.disk.copies[key]
+		c.assertTrue(isStored, "peer %s has wiped its copy, so the test shows nothing", former)
+		c.assertTrue(c.getRebuiltCount(former) > 0, "no former copy counts for peer %s", former)
 	})
 }

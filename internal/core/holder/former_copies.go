@@ -17,8 +17,9 @@ func (r *Reconciler) handleFormerCopies(request reactor.Request, query *protocol
 	}
 	for _, b := range r.inventory.getGroupBatches(query.Group) {
 		for _, held := range b.copies {
-			// A quarantined copy may stay for good, and the group lists it by itself.
-			if protocol.Position(b.transfer) < query.Before && !held.label.Object.IsParity() && held.phase != phaseQuarantined && !isRecorded[held.label.GetRef()] {
+			// A quarantined copy may stay for good, and the group lists it by itself, unless it has not decided about that copy.
+			isListed := held.phase == phaseQuarantined && held.status != protocol.CopyStatusUnknown
+			if protocol.Position(b.transfer) < query.Before && !held.label.Object.IsParity() && !isListed && !isRecorded[held.label.GetRef()] {
 				formerCount++
 				r.requestCheck(b, 0)
 			}
