@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"custody/internal/core/timing"
 	"custody/internal/protocol"
 )
 
@@ -142,6 +143,19 @@ func (o *progressOracle) checkHoldDurations(majorities [][][]*host) {
 	}
 }
 
+// mayAwaitParity reports whether key is the only copy of a staged version, whose store has not reached the timeout of docs/parity.md.
+func (o *progressOracle) mayAwaitParity(group protocol.GroupID, key copyKey, id protocol.TransferID) bool {
+	store := o.oracle.groups[group].ledger.GetTransfers().FindTransfer(id)
+	if store == nil || len(store.StagedIndexes) == 0 {
+		return false
+	}
+	timeout := protocol.GracePeriod
+	for _, index := range store.StagedIndexes {
+		timeout += time.Duration(store.Items[index].Size) * timing.ParityDurationPerByte
+	}
+	return o.GetNow()-o.firstSeen[key] < timeout
+}
+
 // checkCopyCounts lets a spare copy stay only on a peer that a later fault has separated from the group.
 func (o *progressOracle) checkCopyCounts(majorities [][][]*host) {
 	now, previous, copyCounts := o.GetNow(), o.spareSince, map[copyKey]int{}
@@ -160,7 +174,7 @@ func (o *progressOracle) checkCopyCounts(majorities [][][]*host) {
 			if copyCounts[version]++; copyCounts[version] > maxCopyCount && now > o.changedAt+maxKeyDelay {
 				o.failRun("%+v has over %d copies", label.GetRef(), maxCopyCount)
 			}
-			if object := o.oracle.objects[key.object]; object != nil && object.exists && object.getCopyKey() == key {
+			if object := o.oracle.objects[key.object]; object != nil && object.exists && object.getCopyKey() == key || o.mayAwaitParity(group, key, label.Transfer) {
 				continue
 			}
 			o.spareSince[key] = previous[key]

@@ -40,7 +40,11 @@ func runSleepingWitnessScenario(c *cluster) {
 	s.runUntilAdopted(sleepingPeers)
 	for _, object := range s.group.objects {
 		if adopted := object.record; adopted.Damage == protocol.CodeOK && !slices.Contains(sleepingPeers, c.hostsByID[adopted.GetHolder()]) {
-			c.waitForCondition(time.Minute, "an adopted copy rotates", func() bool { return object.record.Label.Transfer > adopted.Label.Transfer })
+			timeout := time.Minute
+			if adopted.Label.Object.IsParity() {
+				timeout += c.findRunningHost().table.Orders.GetSettings().GetParityEpoch()
+			}
+			c.waitForCondition(timeout, "an adopted copy rotates", func() bool { return object.record.Label.Transfer > adopted.Label.Transfer })
 			c.counts["handoff beside a sleeping witness"]++
 		}
 	}
