@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"testing"
+	"time"
 
 	"custody/internal/protocol"
 )
@@ -29,4 +30,17 @@ func TestParityOffKeepsAStripeUntilItsUnavailableMemberIsRebuilt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A leader that has had the setting on cannot lack a later order, so it need not wait before it logs the policy.
+func TestParityOffTakesEffectAtOnceBeforeTheFirstTickOfALeader(t *testing.T) {
+	t.Parallel()
+	runScript(t, repairShape, func(c *cluster) {
+		c.freezeFullStripes()
+		c.getLeader().crashPeer(false)
+		leader := c.getLeader()
+		c.orderParity(false)
+		c.waitForCondition(5*time.Second, "the leader has the order", func() bool { return leader.table.Orders.GetSettings().IsParityOff })
+		c.waitForCondition(3*time.Second, "the policy has parity off", func() bool { return c.getStripeTable().GetPolicy().IsOff })
+	})
 }

@@ -79,7 +79,7 @@ func (s *Service) beginLeadership(term *multiraft.Leader) multiraft.LeaderObserv
 		raiser:        &formatRaiser{leaderContext: shared},
 		planner:       newParityPlanner(shared, deriver, checker.verifier, s.holder),
 		disperser:     &disperser{leaderContext: shared, unapplied: stripes.Moves{}},
-		policy:        &policyUpdater{leaderContext: shared, deriver: deriver, startedAt: s.reactor.GetNow()},
+		policy:        &policyUpdater{leaderContext: shared, deriver: deriver, startedAt: s.reactor.GetNow(), hasSeenEnabled: !shared.isParityOff()},
 		detector:      detector,
 		encoders:      encoders,
 		collections:   &collectionUpdater{leaderContext: shared},
