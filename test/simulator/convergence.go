@@ -3,6 +3,7 @@ package simulator
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"custody/internal/protocol"
@@ -137,13 +138,21 @@ func (c *cluster) checkQuiescence() error {
 	return nil
 }
 
+// hasUnprovenVersion reports whether a recovery keeps a version of id above its record, because no survivor had reached the route. It then refuses that name.
+func (c *cluster) hasUnprovenVersion(id protocol.ObjectID) bool {
+	object := c.oracle.objects[id]
+	return slices.ContainsFunc(c.oracle.getGroupState(id).ledger.GetRecovery().ListQuarantinedRecords(), func(kept protocol.Record) bool {
+		return kept.Label.Object == id && kept.Label.Version < c.oracle.unprovenBelow && (object == nil || !object.exists || object.record.Label.Version < kept.Label.Version)
+	})
+}
+
 // checkFinalReads checks that each object is readable, absent or refused, exactly as its record and its disk require.
 func (c *cluster) checkFinalReads() {
 	reads := make([]*operation, len(c.objects))
 	c.runOperations(len(reads), func(cl *client, index int, done func()) { reads[index] = cl.readObject(c.objects[index], done) })
 	for _, read := range reads {
 		object := c.oracle.objects[read.object]
-		if isLost := object != nil && object.exists && c.isLost(object); read.result == resultRefused && !isLost {
+		if isLost := object != nil && object.exists && c.isLost(object); read.result == resultRefused && !isLost && !c.hasUnprovenVersion(read.object) {
 			c.failRun("a read of object %s without faults was refused", read.object)
 		}
 	}
