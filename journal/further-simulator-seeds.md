@@ -43,4 +43,4 @@ With [the comparison of the survivors' histories](bugs/freshest-history-vouches-
 and 300 from 30000. That comparison reported no fork in any.
 
 Only seed 30137 of `TestCombinedRecoveryFaultSeeds` failed, as it does without it. A recovery adopted the copy of a pending rescue, which closed that transfer, and the sender rightly rescued the unverified record again.
-`observeAdoption` takes an entry that closes the transfer for its `Commit`, so the oracle refuses that second rescue. The oracle is unchanged.
+`observeAdoption` took an entry that closes the transfer for its `Commit`, so the oracle refused that second rescue. `fa59ec6c` corrected the oracle. On `f6d0954e` that seed fails without that change, and passes with it.

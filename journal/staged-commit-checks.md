@@ -47,10 +47,14 @@ That is 1.7 to 3 times as much, and most of these shapes have too few holders fo
 Connections, power failures, upgrades, switches of the setting, and combined and interrupted recoveries now do too, for about 130 s of CPU.
 The campaigns of forks take every copy for a document, so they need parity off. The trial found a deadline that each attempt of a staged store extended again.
 
-## Not analysed
+## Failures of further seeds
 
-None of these has an expected-to-fail test.
-
-- `IsRemovable` compares stripes one by one, so two weak stripes that together tolerate one holder lose that when the older is removed. It was seen once, at `497481b3`, in seed 53 of `TestRevocationBesideUnfinishedRecoverySeeds` with parity and four more peers.
-- With parity, seed 3 of `TestSleepingWitnessSeeds` ended at that commit with "expected that an adopted copy rotates".
-- `TestParityLastingFaultSeeds -first-seed 1801` breaks T2, apparently because `IsFull` outlasts the quota.
+| Test | Cause | State |
+|---|---|---|
+| `TestRevocationBesideUnfinishedRecoverySeeds`, seed 53 at `497481b3`, with parity and four more peers | [Two weak stripes](bugs/weak-stripe-removed-beside-another.md) | Fixed |
+| `TestSleepingWitnessSeeds` with parity, seeds 3 and 8 | The test gave a row the minute of a document to rotate, but `parity_epoch` alone was that long. | The test was wrong, and adds that epoch for a row. |
+| `TestParityCombinedRecoveryFaultSeeds`, seed 521 | [A former holder confirmed too early.](bugs/former-holder-confirmed-an-undecided-copy.md) | Fixed |
+| `TestRecoveryWithParitySeeds`, seed 421 | The only survivor was a new witness that had not reached the route. The recovery so kept an obsolete copy, and refused its deleted name. | The final reads were wrong to demand an answer. |
+| `TestParityLastingFaultSeeds`, seed 1601 | The oracle took the only copy of a staged version for a spare. Its store of 6 MB may wait for 126 s, and the other receivers kept failing. | The oracle was wrong, and starts its 60 s at the end of that store or of its timeout. |
+| `TestParityLastingFaultSeeds`, seed 1801 under an earlier schedule | `IsFull` lasts for 60 s after the last failed search for an encoder. Deletes then keep T1, but not six spare shards, although space was added. | Open: `TestKnownIssueDeletesWaitForNoFillJustAfterSpaceIsAdded`. No search follows while the writes pass, and a shorter time would stall the deletes that empty a full archive. |
+| `TestBriefOverloadOfDisksKeepsThePlacementClasses`, 6 of seeds 1 to 40 | In five, one or two of about 500 handoffs left their class. In the four that were traced, its peers answered over 2 s late, refused for another cause than being busy, or declined for their load. In seed 14 no stream stalled. | Open: `TestKnownIssueLateAnswersSendAHandoffOutOfItsClass`. A class is a preference, and the leader checks T2 for any receiver. **The test is unchanged, so a change of schedule can fail it.** |
