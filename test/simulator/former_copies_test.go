@@ -105,9 +105,9 @@ func TestFormerHolderConfirmsNoWipeOfAnUndecidedCopy(t *testing.T) {
 		former.disk.readErrorProbability = 1
 		former.process.Run(former.node.BeginStop)
 		c.waitForCondition(time.Minute, "the holder reports damage", func() bool { return hasReportedDamage })
+		c.orderRebuildDelay(c.epoch)
 		c.RunFor(10 * time.Second)
 		removeCut := c.isolateHosts(former)
-		c.orderRebuildDelay(c.epoch)
 		c.waitForCondition(3*time.Minute, "the document is rebuilt", func() bool { return c.getHolder(c.objects[0]) != former })
 		c.RunFor(10 * time.Second) // The encoder hands the rebuilt document off.
 		removeCut()

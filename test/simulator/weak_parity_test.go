@@ -67,13 +67,19 @@ func TestKnownIssueDeletesWaitForNoFillJustAfterSpaceIsAdded(t *testing.T) {
 			}
 		}
 		c.limitStorage(1)
-		c.deleteObjects(members[0][1:]...)
+		for _, id := range members[0] {
+			if !c.getStripeTable().GetPolicy().IsFull {
+				c.runOperations(1, func(cl *client, _ int, done func()) { cl.deleteObject(id, false, done) })
+			}
+		}
 		c.assertTrue(c.getStripeTable().GetPolicy().IsFull, "the policy is %+v, expected IsFull", c.getStripeTable().GetPolicy())
 		for _, h := range c.hosts {
 			h.disk.quota = 0
 		}
-		c.RunFor(10 * time.Second)
-		violation = catchViolation("has waited for no fill", func() { c.deleteObjects(members[1][1:]...) })
+		violation = catchViolation("T2: ", func() {
+			c.RunFor(10 * time.Second)
+			c.deleteObjects(members[1][1:]...)
+		})
 	})
 	testassert.ExpectKnownIssue(t, violation)
 }
