@@ -47,6 +47,10 @@ That is 1.7 to 3 times as much, and most of these shapes have too few holders fo
 Connections, power failures, upgrades, switches of the setting, and combined and interrupted recoveries now do too, for about 130 s of CPU.
 The campaigns of forks take every copy for a document, so they need parity off. The trial found a deadline that each attempt of a staged store extended again.
 
+A later trial forced parity and four more peers on 17 campaigns, for 30 seeds each. Fifteen passed, in 1.7 to 5.5 times the CPU time.
+`TestEqualVersionSeeds` and `TestDivergedHistorySeeds` failed at seed 1, because they count rows as documents. No further campaign was switched:
+the fixes below shifted the schedules of the recoveries with parity, and that alone made two old seeds fail.
+
 ## Failures of further seeds
 
 | Test | Cause | State |
