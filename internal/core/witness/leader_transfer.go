@@ -109,7 +109,8 @@ func (r *repairer) rotateLeadership() bool {
 
 // seekFasterLeader runs at each tick. On a limited uplink, slow replies mostly come from the leader's own traffic, which a successor would inherit.
 func (r *repairer) seekFasterLeader() {
-	if ownUplink := r.host.GetUplink(); ownUplink == protocol.UnlimitedUplink {
+	r.starvation.recordTick(r.reactor.GetNow())
+	if ownUplink := r.host.GetUplink(); r.starvation.isStalled() || ownUplink == protocol.UnlimitedUplink {
 		r.yieldIfStarved()
 	} else if ownUplink != 0 {
 		r.seekFasterUplink(ownUplink)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"custody/internal/core/reactor"
+	"custody/internal/core/timing"
 )
 
 // A decoding read waits for its leader about eight times, and a handoff or a write more often. One leader that gets little processor time thus
@@ -20,6 +21,9 @@ const (
 	starvedPollCount       = 2
 	starvationPollInterval = time.Second
 	maxEvidenceGap         = 10 * time.Second
+	// A leader is stalled once its late ticks outnumber the timely ones by stalledTickCount. No uplink delays a tick.
+	lateTickInterval = timing.TickInterval * 3 / 2
+	stalledTickCount = 10
 	// minStarvedTerm bounds the transfers of a group whose load would saturate any leader.
 	minStarvedTerm = 30 * time.Second
 )
@@ -27,6 +31,19 @@ const (
 type starvationState struct {
 	nextPollAt, lastEvidenceAt reactor.Instant
 	evidenceCount              int
+	lastTickAt                 reactor.Instant
+	lateTickCount              int
+}
+
+func (s *starvationState) isStalled() bool { return s.lateTickCount >= stalledTickCount }
+
+func (s *starvationState) recordTick(now reactor.Instant) {
+	if now-s.lastTickAt >= lateTickInterval {
+		s.lateTickCount = min(s.lateTickCount+1, 2*stalledTickCount)
+	} else {
+		s.lateTickCount = max(s.lateTickCount-1, 0)
+	}
+	s.lastTickAt = now
 }
 
 // yieldIfStarved hands over to the voter with the lowest latency, if this peer is persistently much slower.
@@ -35,7 +52,7 @@ func (r *repairer) yieldIfStarved() {
 	if now-state.lastEvidenceAt > maxEvidenceGap {
 		state.evidenceCount = 0
 	}
-	if now < state.nextPollAt || r.leader.TakeLongestReadRound() < starvedRoundTrip && state.evidenceCount == 0 {
+	if now < state.nextPollAt || r.leader.TakeLongestReadRound() < starvedRoundTrip && state.evidenceCount == 0 && !state.isStalled() {
 		return
 	}
 	state.nextPollAt = now + starvationPollInterval
@@ -45,6 +62,9 @@ func (r *repairer) yieldIfStarved() {
 	}
 	r.pollSuccessors(func(answers []successorAnswer) {
 		roundTrip := answers[0].roundTrip
+		if state.isStalled() { // A poll can fit between two stalls, unlike the round trips of a write.
+			roundTrip = max(roundTrip, starvedRoundTrip)
+		}
 		answers = slices.DeleteFunc(answers, func(answer successorAnswer) bool {
 			return answer.state.Latency == 0 || minStarvationRatio*answer.state.Latency > roundTrip || r.table.Peers.HasSlowUplink(answer.Peer)
 		})
