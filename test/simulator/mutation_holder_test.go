@@ -181,7 +181,11 @@ var holderMutations = []mutation{
 		original: "j.sources, j.offset = j.chooseSources(), 0", replacement: "j.sources = j.chooseSources()",
 	},
 	{
-		name: "encoder prefers members to parity", file: "core/holder/derivation_sources.go", tests: "FillSpreadsNoWrongRow",
+		name: "awaited fill decodes no member", file: "core/holder/derivation_sources.go", unitPackage: "core/holder", tests: "SpreadsItsSourcesButDecodesAMember",
+		original: "func(shard *sourceShard) bool { return !shard.Label.Object.IsParity() }", replacement: "func(*sourceShard) bool { return true }",
+	},
+	{
+		name: "encoder prefers members to parity", file: "core/holder/derivation_sources.go", unitPackage: "core/holder", tests: "TestChoiceOfSources",
 		original: "cmp.Compare(rightID.GetRotationKind(), leftID.GetRotationKind())", replacement: "cmp.Compare(leftID.GetRotationKind(), rightID.GetRotationKind())",
 	},
 	{

@@ -14,6 +14,8 @@ const (
 	maxRangeLength = 1 << 20
 	// maxWindowSize bounds the source bytes that one derivation has in memory. It is one range of the widest stripe.
 	maxWindowSize = protocol.MaxColumnCount * maxRangeLength
+	// An awaited job avoids reading more than maxAwaitedSourceCount shards of its stripe from one holder.
+	maxAwaitedSourceCount = 2
 )
 
 // penalty rates the failures of a shard.
@@ -177,7 +179,7 @@ func (s *sourceShard) isSlow() bool { return s.slowHolder == s.Holder && s.bytes
 //
 // Parity goes before members, because the members are then decoded and compared with their digests, which checks the parity.
 // The slot decides next, so that stripes with shards in the same batches have the same holders as sources.
-// An awaited job first uses as many uplinks as it can, because the rows of a new stripe often share a holder.
+// If those share a holder, as the rows of a new stripe often do, an awaited job uses as many uplinks as it can.
 func (j *stripeJob) chooseSources() []*sourceShard {
 	usable, count := slices.DeleteFunc(slices.Clone(j.shards), (*sourceShard).isExcluded), j.getSourceCount()
 	if count <= 0 || len(usable) < count {
@@ -187,17 +189,32 @@ func (j *stripeJob) chooseSources() []*sourceShard {
 		leftID, rightID := left.Label.Object, right.Label.Object
 		return cmp.Or(cmp.Compare(left.getCost(), right.getCost()), cmp.Compare(rightID.GetRotationKind(), leftID.GetRotationKind()), cmp.Compare(leftID.GetSlot(), rightID.GetSlot()))
 	})
-	if j.isAwaited {
-		ranks, shardCounts := map[*sourceShard]int{}, map[protocol.PeerID]int{}
-		for _, shard := range usable {
-			ranks[shard] = shardCounts[shard.Holder]
-			shardCounts[shard.Holder]++
+	if j.isAwaited && slices.Max(rankByHolder(usable[:count])) >= maxAwaitedSourceCount {
+		// Without a decoded member, nothing would check the rows among the sources.
+		if spread := interleaveHolders(usable); slices.ContainsFunc(spread[count:], func(shard *sourceShard) bool { return !shard.Label.Object.IsParity() }) {
+			return spread[:count]
 		}
-		slices.SortStableFunc(usable, func(left, right *sourceShard) int {
-			return cmp.Or(cmp.Compare(left.getCost(), right.getCost()), cmp.Compare(ranks[left], ranks[right]))
-		})
 	}
 	return usable[:count]
+}
+
+// rankByHolder returns, for each of shards, the number of earlier ones with the same holder.
+func rankByHolder(shards []*sourceShard) (ranks []int) {
+	shardCounts := map[protocol.PeerID]int{}
+	for _, shard := range shards {
+		ranks = append(ranks, shardCounts[shard.Holder])
+		shardCounts[shard.Holder]++
+	}
+	return ranks
+}
+
+// interleaveHolders orders the shards of each cost so that every holder's first precedes any holder's second.
+func interleaveHolders(shards []*sourceShard) []*sourceShard {
+	ranks := rankByHolder(shards)
+	getRank := func(shard *sourceShard) int { return ranks[slices.Index(shards, shard)] }
+	return slices.SortedStableFunc(slices.Values(shards), func(left, right *sourceShard) int {
+		return cmp.Or(cmp.Compare(left.getCost(), right.getCost()), cmp.Compare(getRank(left), getRank(right)))
+	})
 }
 
 // selectWindow returns the first jobs, whose next ranges are read together.

@@ -35,6 +35,21 @@ func describeSources(job *stripeJob) string {
 	return strings.Join(slots, " ")
 }
 
+func TestAwaitedJobSpreadsItsSourcesButDecodesAMember(t *testing.T) {
+	for deletedCount, expected := range []string{"4 0 1 2", "4 5 6 7"} {
+		job := createStripeJob(1, 100, func(job *protocol.DerivationJob) {
+			for index := 4; index < len(job.Stripe.Shards); index++ {
+				job.Stripe.Shards[index].Holder = 5
+			}
+			job.Stripe.Shards = job.Stripe.Shards[deletedCount:]
+		})
+		job.isAwaited = true
+		if job.updateSources(); describeSources(job) != expected {
+			t.Errorf("with %d deleted members the sources are %q, expected %q", deletedCount, describeSources(job), expected)
+		}
+	}
+}
+
 func TestChoiceOfSources(t *testing.T) {
 	for _, test := range []struct {
 		name      string
