@@ -733,4 +733,5 @@ Nobody else has checked these changes. [The causes](staged-commit-checks.md#fail
 | The progress oracle's spare copies | The 60 s of a staged version begin at the end of its store, or at that store's documented timeout. | **More lenient,** for the only copy of a version. |
 | `runSleepingWitnessScenario` | A row has one `parity_epoch` more to rotate. | Unchanged for documents, and so for every run without parity. |
 | `checkFinalReads` | A name may be refused if the group keeps a higher version of it below `unprovenBelow`. | **More lenient,** after a seed failed. The oracle already allowed that kept version, and the refusal is [documented](../docs/known-issues.md#a-recovery-keeps-what-it-cannot-judge). |
+| The mutation "T2 new stripe restricts no document" | A test of the ledger catches it, instead of a script. | The same mutation. The check after the prepare now saves that script. |
 | The mutation that prefers members to parity | The fills of `TestFillSpreadsNoWrongRow` are awaited, and their spread over holders decodes a member in either order. | `TestChoiceOfSources` catches it, and a new mutation covers that spread. |

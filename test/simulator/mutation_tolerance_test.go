@@ -11,7 +11,7 @@ var toleranceMutations = []mutation{
 		original: "(s.IsEstablished || g.projectShards(", replacement: "(true || g.projectShards(",
 	},
 	{
-		name: "T2 new stripe restricts no document", file: "core/ledger/stripes/dispersal.go", tests: "TestConfirmedDocumentNeverJoinsItsRowsOnTheEncoder",
+		name: "T2 new stripe restricts no document", file: "core/ledger/stripes/dispersal.go", unitPackage: ledgerPackage, tests: "KeepsAMemberOnlyFromItsEncoder",
 		original: "stripeTarget = min(target, 1)", replacement: "continue",
 	},
 	{
