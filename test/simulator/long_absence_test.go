@@ -19,6 +19,16 @@ func (c *cluster) waitForLostMarks(holders ...*host) {
 	})
 }
 
+// listOtherMembers returns the documents that share the stripe of the first one.
+func (c *cluster) listOtherMembers() (others []protocol.ObjectID) {
+	for _, shard := range c.getStripeTable().ListLayouts(c.objects[0])[0].Shards {
+		if id := shard.Label.Object; !id.IsParity() && id != c.objects[0] {
+			others = append(others, id)
+		}
+	}
+	return others
+}
+
 func TestStripeOutlastsAnEncoderThatIsAwayBeyondTheRebuildDelay(t *testing.T) {
 	t.Parallel()
 	runScript(t, awaitedShape, func(c *cluster) {
@@ -46,12 +56,7 @@ func TestDeletesSpareAStripeThatNeedsHoldersWhoAreAwayBeyondTheRebuildDelay(t *t
 			runScript(t, repairShape, func(c *cluster) {
 				c.orderRebuildDelay(shortRebuildDelay)
 				c.spreadFullStripes()
-				var others []protocol.ObjectID
-				for _, shard := range c.getStripeTable().ListLayouts(c.objects[0])[0].Shards {
-					if id := shard.Label.Object; !id.IsParity() && id != c.objects[0] {
-						others = append(others, id)
-					}
-				}
+				others := c.listOtherMembers()
 				destroyed := c.getHolder(c.objects[0])
 				asleep := c.makeFirstStripeUndecodable()
 				c.waitForLostMarks(asleep...)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"custody/internal/core/ledger/stripes"
 	"custody/internal/core/recovery"
 	"custody/internal/protocol"
 	"custody/test/simulator/simnet"
@@ -195,6 +196,56 @@ func TestClosedGroupProtectsTheDocumentsThatItHasAdopted(t *testing.T) {
 		c.waitUntilOpen()
 		c.runRecovery(recovery.Options{})
 		c.assertAllDocumentsAreRead()
+	})
+}
+
+func TestClosedGroupReplacesTheStripesOfALostEncoder(t *testing.T) {
+	t.Parallel()
+	runScript(t, raidShape, func(c *cluster) {
+		c.freezeFullStripes()
+		c.getHolder(c.objects[0]).crashPeer(false)
+		c.destroyWitnesses()
+		c.assertTrue(!c.runRecovery(recovery.Options{}).IsOpen, "the group has opened beside a sleeper")
+		isOnEncoder := func(stripe *stripes.Stripe) bool { return stripe.IsEncoded && stripe.EncoderRows == stripe.Rows }
+		c.waitForCondition(5*time.Minute, "a stripe is encoded", func() bool { return slices.ContainsFunc(c.listStripes(), isOnEncoder) })
+		stripe, table := c.listStripes()[slices.IndexFunc(c.listStripes(), isOnEncoder)], c.getStripeTable()
+		var shards []protocol.ObjectID
+		for shard := range table.IterateShards(stripe) {
+			shards = append(shards, shard.Label.Object)
+		}
+		encoder := c.getHolder(shards[len(shards)-1])
+		members := slices.DeleteFunc(shards, func(id protocol.ObjectID) bool { return id.IsParity() || c.getHolder(id) == encoder })
+		encoder.destroyHost()
+		c.RunFor(10 * time.Minute)
+		c.assertTrue(len(members) > 0, "the encoder held every member")
+		c.assertSurvivesAnyDisk(members...)
+	})
+}
+
+// The survivor has missed the fills of a bulk delete, so only their holders' labels can bring them back.
+func TestSleepersThatWakeInDangerKeepTheRowsThatTheSurvivorHasMissed(t *testing.T) {
+	t.Parallel()
+	runScript(t, raidShape, func(c *cluster) {
+		c.freezeFullStripes()
+		_, followers := c.getRoles()
+		survivor := followers[0]
+		survivor.crashPeer(false)
+		known := c.listRows()
+		c.deleteObjects(c.listOtherMembers()...)
+		fills := slices.DeleteFunc(c.listRows(), func(row protocol.ShardLocation) bool {
+			return row.Label.IsOnEncoder() || slices.ContainsFunc(known, func(old protocol.ShardLocation) bool { return old.Label.Object == row.Label.Object })
+		})
+		c.assertTrue(len(fills) > 0, "the deletes have needed no fill")
+		woken, sleeper := c.hostsByID[fills[0].Holder], c.findRunningHost(append(c.listWitnesses(), c.hostsByID[fills[0].Holder])...)
+		woken.crashPeer(false)
+		sleeper.crashPeer(false)
+		c.destroyWitnesses(survivor)
+		survivor.startPeer()
+		c.assertTrue(!c.runRecovery(recovery.Options{}).IsOpen, "the group has opened beside a sleeper")
+		woken.startPeer()
+		woken.setState(protocol.PeerDanger)
+		c.waitForCondition(2*time.Minute, "the disk is empty", func() bool { return len(woken.disk.copies) == 0 })
+		c.assertTrue(c.oracle.groups[0].ledger.GetRecords().FindObject(fills[0].Label.Object) != nil, "the row %s is lost", fills[0].Label.Object)
 	})
 }
 

@@ -71,7 +71,7 @@ func newWriteError(code protocol.Code, precondition protocol.Precondition) error
 	case code == protocol.CodeCorrupt: // That code would attribute the failure to the stored document.
 		return protocol.NewError(protocol.CodeUnreachable, "the receiver did not get the whole document intact")
 	case code == protocol.CodeOverloaded:
-		return protocol.NewError(code, "other documents need this one as a shard, so the overwrite waits for the repair of their parity: if that lasts, see 'custody status'")
+		return protocol.NewError(code, "other documents need this one as a shard, so the overwrite waits for the repair of their parity: if that lasts, see 'custody status', and have the absent holders switched on, or revoke those that will not return")
 	case code == protocol.CodeMissing:
 		return ErrUploadEnded
 	case code == protocol.CodeNotFound:

@@ -148,7 +148,7 @@ func (c *copyChecker) decideCheck(check waitingCheck, isConfirmed bool) checkRes
 	})
 	for index, ref := range copies {
 		facts := retention.CopyFacts{Status: reply.CopyStatuses[index], IsUnconfirmed: !isConfirmed, IsInOtherGroup: ref.Object.GetGroup(groupCount) != c.group}
-		if facts.Status == protocol.CopyStatusUnknown && state.GetRecovery().IsUnlistedRow(ref) && c.table.Peers.IsEvacuating(check.holder) {
+		if facts.Status == protocol.CopyStatusUnknown && state.GetRecovery().IsUnlistedRow(check.holder, ref) && c.table.Peers.IsEvacuating(check.holder) {
 			facts.Status = protocol.CopyStatusObsolete
 		}
 		var listed protocol.CopyRef

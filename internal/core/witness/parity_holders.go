@@ -168,7 +168,7 @@ func (a *absenceDetector) getPingInterval(state *holderState) time.Duration {
 }
 
 func (a *absenceDetector) handleTick() {
-	if !a.runsRebuilds() {
+	if !a.runsDerivations() {
 		a.holders, a.hasReviewed = nil, false
 		if a.isParityOff() && a.getStripes().GetStripeCount() == 0 {
 			a.clearMarks()

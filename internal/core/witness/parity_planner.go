@@ -128,7 +128,7 @@ func (c leaderContext) runsRebuilds() bool {
 	return c.allowsParity() && (!c.isParityOff() || c.getStripes().GetStripeCount() > 0) && c.leader.IsCurrent() && c.leader.HasAppliedEarlierTerms()
 }
 
-// encodesWhileClosed reports whether a closed group gives its adopted documents their first stripes. It repairs and removes none.
+// encodesWhileClosed reports whether a closed group marks missing holders, makes stripes for the documents that lack one, and repairs those. It removes none.
 func (c leaderContext) encodesWhileClosed() bool {
 	state := c.leader.GetLedger()
 	return state.GetFormat() >= protocol.FormatTolerance && state.GetRecovery().AwaitsOnlyHolders() && !c.isParityOff() && c.leader.IsCurrent() && c.leader.HasAppliedEarlierTerms()
@@ -238,11 +238,9 @@ func (p *parityPlanner) planWork() {
 	})
 	maps.DeleteFunc(p.wrong, func(id protocol.StripeID, _ bool) bool { return table.FindStripe(id) == nil })
 	group := repairplan.Group{MayCreateStripes: p.canCreateStripes(), CompactsStripes: p.isCompacting, MinMergedCount: p.getMinMergedCount()}
-	if p.wasClosed = p.encodesWhileClosed(); !p.wasClosed {
-		group.Stripes = p.listStripes(func(stripe *stripes.Stripe) bool {
-			return group.CompactsStripes || group.MinMergedCount > 0 && repairplan.IsSparse(stripe.Members.CountSlots())
-		})
-	}
+	group.Stripes = p.listStripes(func(stripe *stripes.Stripe) bool {
+		return group.CompactsStripes || group.MinMergedCount > 0 && repairplan.IsSparse(stripe.Members.CountSlots())
+	})
 	p.plannedRevision, p.plannedAt, p.plannedCount = table.GetRevision(), now, table.GetStripeCount()+table.GetUnstripedCount()
 	p.mayCreateStripes = group.MayCreateStripes
 	if group.MayCreateStripes {
@@ -254,6 +252,11 @@ func (p *parityPlanner) planWork() {
 	}
 	if p.isParityOff() {
 		plan.Jobs = slices.DeleteFunc(plan.Jobs, func(job repairplan.Job) bool { return len(job.Documents) == 0 })
+	}
+	if p.wasClosed = p.encodesWhileClosed(); p.wasClosed {
+		plan = repairplan.Plan{Jobs: slices.DeleteFunc(plan.Jobs, func(job repairplan.Job) bool {
+			return job.Kind == repairplan.JobRestripe || table.GetGuard().IsInherited(job.Stripe)
+		})}
 	}
 	p.removeParity(plan)
 	p.deriver.replaceJobs(plan.Jobs)
@@ -320,7 +323,7 @@ func (p *parityPlanner) describeStripe(stripe *stripes.Stripe) repairplan.Stripe
 	_, described.IsSampled = p.sampled[stripe.ID]
 	// A stripe that was never established is restarted if it cannot decode, unless it may yet be the only way to an unavailable member.
 	isAbandoned := !stripe.IsDecodable() && (stripe.AvailableMembers == stripe.Members || table.GetGuard().IsLost(stripe))
-	described.IsRemovable = table.GetGuard().IsRemovable(stripe) && (stripe.IsEstablished || isReplaced || isAbandoned)
+	described.IsRemovable = !p.encodesWhileClosed() && table.GetGuard().IsRemovable(stripe) && (stripe.IsEstablished || isReplaced || isAbandoned)
 	return described
 }
 

@@ -27,9 +27,14 @@ func (s *State) AwaitsOnlyHolders() bool {
 	return s.IsClosed() && !s.IsAwaitingWitness() && len(s.progress.askedPeers) > 0
 }
 
-// IsUnlistedRow reports whether a copy with CopyStatusUnknown is parity of a stripe that no expected ledger has. No handoff can move it.
-func (s *State) IsUnlistedRow(ref protocol.CopyRef) bool {
-	return s.AwaitsOnlyHolders() && ref.Object.IsParity() && isInherited(s.ledger, ref.Transfer)
+// IsUnlistedRow reports whether a copy with CopyStatusUnknown is parity that the group will not adopt, so that no handoff can move it:
+// holder has offered it, and no expected ledger has its stripe, or that stripe has another row in its slot.
+func (s *State) IsUnlistedRow(holder protocol.PeerID, ref protocol.CopyRef) bool {
+	if !s.AwaitsOnlyHolders() || s.IsUnasked(holder) || !ref.Object.IsParity() || !isInherited(s.ledger, ref.Transfer) {
+		return false
+	}
+	recorded := s.ledger.Records.FindObject(ref.Object)
+	return s.ledger.Stripes.FindStripe(ref.Object.GetStripe()) == nil || recorded != nil && recorded.Damage == protocol.CodeOK
 }
 
 // IsUnasked reports whether a running recovery has not been offered the labels of peer.
