@@ -52,11 +52,10 @@ type Client struct {
 	operations  *operation.Client // May be used only inside the events of session.
 	downloads   downloadTable
 
-	readAdmission       readAdmission
-	link                linkMonitor
-	windows             downloadWindows
-	sentChunks          *chunkWindow
-	nextDecodingTrialAt atomic.Pointer[time.Time] // Nil before the first trial.
+	readAdmission readAdmission
+	link          linkMonitor
+	windows       downloadWindows
+	sentChunks    *chunkWindow
 
 	protectionBatcher protectionBatcher
 	waivedProtection  atomic.Pointer[error]

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"custody/internal/core/operation"
 	"custody/internal/network/transport"
@@ -37,7 +36,6 @@ type sealedReader struct {
 	openErr  error           // Of the latest request.
 
 	hasDecoded bool
-	rates      sourceRates
 }
 
 // readStep is an exchange to run or, if runExchange is nil, the result of a request.
@@ -117,7 +115,6 @@ func (r *sealedReader) openBody() (err error) {
 		r.hasDecoded = true
 	} else if step.err == nil && r.body != nil && step.header.Location.IsStriped {
 		r.body = r.client.watchBody(r.body, r.exchange, step.header.Location.Holder, r.isDecodable)
-		r.rates.mayDecode = r.viaPeer == 0
 	}
 	if step.err != nil {
 		r.closeBody()
@@ -215,17 +212,12 @@ func (r *sealedReader) Read(buffer []byte) (int, error) {
 			}
 			continue
 		}
-		startedAt := time.Now()
 		count, err := r.body.Read(buffer)
 		r.position += int64(count)
-		switch {
-		case r.position == r.end:
-			r.endDecodingTrial(0)
+		if r.position == r.end {
 			r.closeBody()
-		case err != nil:
+		} else if err != nil {
 			r.handleBrokenBody(err)
-		default:
-			r.recordProgress(count, time.Since(startedAt))
 		}
 		if count > 0 {
 			return count, nil
@@ -256,5 +248,5 @@ func (r *sealedReader) closeBody() {
 	if r.exchange != nil {
 		r.exchange.Cancel()
 	}
-	r.body, r.exchange, r.rates.bodySample = nil, nil, bodySample{}
+	r.body, r.exchange = nil, nil
 }

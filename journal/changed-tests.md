@@ -711,7 +711,6 @@ The last changes of the previous section had no second reader:
 | `TestFinalizeBesideLateUpgraders` | The refusal names 6 required peers instead of 5. | Stricter: [five could store nothing](bugs/finalize-stops-every-store.md). |
 | Three of the 14 known issues of S3 tools | They are restored unchanged. | [The others also happen against MinIO](client-limits.md). |
 | `TestKnownIssueImportOnHomeLinksStarvesWrites` | Its bug is fixed. | `TestWritesOvertakeTheParityOfAnImportOnHomeLinks`, whose 10 overwrites must all succeed. Of 120 further ones, one may fail. |
-| `TestKnownIssueSlowHolderDelaysADecodableRead` | Its bug is fixed. | `TestReadDecodesBesideASlowHolder`. It allows 40 s instead of 15; the read takes 3.4 s, and over 100 s from the holder. |
 | `TestClassesAndParityMakeNoDocumentLateOnHomeLinks` | [Its derivations had up to five times the rate of real ones](bugs/simulated-derivations-overloaded-uplinks.md). | They share one rate. Every limit is unchanged. The `mixed` case still fails for a late document, but misses its share of protected ones, and is now `TestKnownIssueParityStaysOnItsEncodersOnMixedUplinks`. |
 | The mutation that keeps a stripe's offset with new sources | `chooseSources` became a method. | The same mutation of the new text. |
 | `TestKnownIssueLargeEntriesDeposeALeaderOnASlowUplink`, `TestKnownIssueInvitationHasNoIPv6AddressOfItsContacts` | Fixed. | Inverted and renamed. `TestKnownIssueLargeEntriesStarveWritesOnASlowUplink` shows what remains of the first. |

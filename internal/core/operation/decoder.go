@@ -40,7 +40,6 @@ func (d *Decoding) getHeader() *protocol.ReadHeader {
 type sourceFailures struct {
 	shardCounts map[protocol.ObjectID]int
 	wrongCounts map[protocol.StripeID]int // Of the choices of sources that decoded to wrong bytes.
-	slowHolder  protocol.PeerID           // See Read.SetHolderSlow. It may have other shards of the stripe.
 }
 
 func (f *sourceFailures) recordFailure(shard protocol.ObjectID) {

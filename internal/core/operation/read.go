@@ -68,9 +68,7 @@ type Read struct {
 	done      func(*protocol.ReadHeader, error) // Nil unless an Open is running.
 	decoder   *decoder                          // Nil until the copy seems unavailable.
 	lateTimer *reactor.Timer
-	// slowHolderTimer is nil unless it delays the request to a slow holder, so that the decoder succeeds first.
-	slowHolderTimer *reactor.Timer
-	isLate          bool // The decoder counts in lateDecodingCount.
+	isLate    bool // The decoder counts in lateDecodingCount.
 	// Each error is nil until its party has failed.
 	holderErr, decoderErr error
 }
@@ -95,10 +93,10 @@ func (r *Read) RenewDeadline(timeout time.Duration) {
 // Open passes to done the header of the bytes of selection. They are the body of the latest RequestCopy, unless GetDecoding is not nil.
 // cause is nil, or the reason for which the previous Open must be repeated. The holder is then asked after the backoff.
 func (r *Read) Open(selection Range, cause error, done func(*protocol.ReadHeader, error)) {
-	previous := r.decoding
+	previous, direct := r.decoding, r.direct
 	r.selection, r.done, r.decoding, r.decoder, r.holderErr, r.decoderErr = selection, done, nil, nil, nil, nil
 	if selection.Version == 0 {
-		r.copyErr, r.failures.slowHolder = nil, 0 // Another version has another copy.
+		r.copyErr = nil // Another version has another copy.
 	} else if previous != nil {
 		r.startDecoder([]protocol.StripeLayout{*previous.Stripe})
 	}
@@ -106,50 +104,8 @@ func (r *Read) Open(selection Range, cause error, done func(*protocol.ReadHeader
 		r.handleHolderResult(nil, r.copyErr)
 		return
 	}
-	if r.failures.slowHolder == 0 {
-		r.askHolder(cause)
-		return
-	}
-	r.slowHolderTimer = r.client.reactor.RunAfter(r.getLateTimeout(), r.askSlowHolder)
-	if r.decoder == nil {
-		r.startDecoder(nil)
-	}
-}
-
-func (r *Read) getLateTimeout() time.Duration {
-	return min(r.client.reactor.ScaleTimeout(lateHolderTimeout), r.direct.retrier.getRemaining()/2)
-}
-
-// SetHolderSlow takes the caller's judgement of the latest body. While isSlow holds, an Open asks the holder only once decoding has failed or is late.
-func (r *Read) SetHolderSlow(isSlow bool) {
-	r.failures.slowHolder, r.decoding = 0, nil
-	if isSlow {
-		r.failures.slowHolder = r.direct.location.Holder
-	}
-}
-
-func (r *Read) askSlowHolder() {
-	r.stopSlowHolderTimer()
-	r.failures.slowHolder = 0
-	if r.direct.retrier.isExpired() {
-		r.holderErr = protocol.NewError(protocol.CodeHolderUnreachable, "holder %s sends too slowly", r.direct.location.Holder)
-		r.reportFailures()
-	} else {
-		r.askHolder(nil)
-	}
-}
-
-func (r *Read) stopSlowHolderTimer() {
-	if r.slowHolderTimer != nil {
-		r.slowHolderTimer.Stop()
-		r.slowHolderTimer = nil
-	}
-}
-
-func (r *Read) askHolder(cause error) {
-	direct := r.direct
-	r.lateTimer.Reset(r.getLateTimeout())
-	direct.openRange(r.selection, cause, func(header *protocol.ReadHeader, err error) {
+	r.lateTimer.Reset(min(r.client.reactor.ScaleTimeout(lateHolderTimeout), direct.retrier.getRemaining()/2))
+	direct.openRange(selection, cause, func(header *protocol.ReadHeader, err error) {
 		if r.direct == direct {
 			r.handleHolderResult(header, err)
 		}
@@ -238,8 +194,6 @@ func (r *Read) handleDecoderResult(decoding *Decoding, err error) {
 		r.decoderErr = err
 		if r.holderErr != nil {
 			r.reportFailures()
-		} else if r.slowHolderTimer != nil {
-			r.askSlowHolder()
 		}
 	}
 }
@@ -261,7 +215,6 @@ func (r *Read) finishOpen(header *protocol.ReadHeader, err error) {
 	done := r.done
 	r.done = nil
 	r.lateTimer.Stop()
-	r.stopSlowHolderTimer()
 	if r.isLate {
 		r.isLate = false
 		r.client.lateDecodingCount--

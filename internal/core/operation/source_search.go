@@ -72,7 +72,6 @@ func (s *sourceSearch) rankShard(shard protocol.ShardLocation) []int {
 	return []int{
 		getCost(s.isLikelyUnavailable(shard)),
 		s.decoder.failures.shardCounts[shard.Label.Object],
-		getCost(shard.Holder == s.decoder.failures.slowHolder),
 		getCost((s.decoder.prefersParity || s.stripe.CutSlots != 0) && !shard.Label.Object.IsParity()), // A cut member is longer than a row.
 		getCost(s.client.table.Peers.IsOutboundOnly(shard.Holder)),
 	}
