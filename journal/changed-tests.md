@@ -734,3 +734,10 @@ Nobody else has checked these changes. [The causes](staged-commit-checks.md#fail
 | `checkFinalReads` | A name may be refused if the group keeps a higher version of it below `unprovenBelow`. | **More lenient,** after a seed failed. The oracle already allowed that kept version, and the refusal is [documented](../docs/known-issues.md#a-recovery-keeps-what-it-cannot-judge). |
 | The mutation "T2 new stripe restricts no document" | A test of the ledger catches it, instead of a script. | The same mutation. The check after the prepare now saves that script. |
 | The mutation that prefers members to parity | The fills of `TestFillSpreadsNoWrongRow` are awaited, and their spread over holders decodes a member in either order. | `TestChoiceOfSources` catches it, and a new mutation covers that spread. |
+
+| Test | Change | Effect |
+|---|---|---|
+| `TestDocumentationStaysWithinItsWordLimits` | The README may have 1,310 words instead of 1,100. | It has one line for each open cause. |
+| The simulator's oracle for T2 | A mark counts as a loss only for a retired peer. | Stricter. |
+| The promise checker | It takes a holder away after confirmed writes and deletes. A rescue reads at least once. | Stricter. The later phases keep their random streams. |
+| The mutation "revoked holder is awaited" | It follows the new source text. | As strict. |

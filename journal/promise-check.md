@@ -496,3 +496,8 @@ These runs had no parity. All 26 checks passed at 055d7aa with `-links mixed` (9
 **The two later runs on home links did not pass.** At 1cdabb7 one timed out, because a group that had shrunk to four voters [lost two witness logs](../docs/known-issues.md).
 At 3a0cc49, 25 checks passed (94,918 operations, 62 faults), but the recovery of a second lost group was unfinished after the 60 s that the checker allows for all groups. That group opened later.
 The run with 100 peers was last made at abff17f. On mixed links, `ls --timeout 5s` of the large group has timed out in an earlier run, which can recur.
+
+## With parity
+
+The checker now takes a holder away directly after confirmed writes and deletes, and reads those names without it. The holder's disk returns afterwards, because the later phases need its other documents.
+At `821acfc9`, `-peers 100 -seed 7 -epoch 10s -clients 12` passed all 28 checks, with 245,296 operations and 77 faults, on a machine that also ran other tests. The full disk was omitted, because the mount was denied.
