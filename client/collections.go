@@ -111,7 +111,7 @@ func (c *Client) sealAmbiguousName(object target) protocol.SealedName {
 	return c.keys.SelectByID(object.id).SealName(object.name)
 }
 
-// compareDeposit is compareExisting for a profile that cannot read. The record shows that the contents are equal, and the holder or the leader that it is readable.
+// compareDeposit is compareExisting for a profile that cannot read. The record shows that the contents are equal, and the holder that it has the copy.
 func (w *write) compareDeposit(ctx context.Context) {
 	c, object := w.client, w.client.resolveName(w.info.Name)
 	sealed, err := c.fetchRecord(ctx, object)
@@ -125,7 +125,7 @@ func (w *write) compareDeposit(ctx context.Context) {
 		return
 	}
 	record := Record{Info: w.info, Group: object.group, Holder: sealed.GetHolder(), TransferID: sealed.Label.Transfer, Damage: sealed.Damage}
-	record.Version, record.isDecodable = sealed.Label.Version, sealed.IsDecodable
+	record.Version = sealed.Label.Version
 	record.Link, _ = protocol.CutManifestLink(sealed.Attributes)
 	c.newRecordChecker(ctx, &record).CheckRecords([]*Record{&record})
 	w.info, w.err = record.Info, nil

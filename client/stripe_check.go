@@ -108,9 +108,6 @@ func (k *CopyChecker) fetchStripeChecks(records []*Record, checksAllShards bool)
 			mutex.Lock()
 			defer mutex.Unlock()
 			record.mayBecomeDecodable = answer.MayBecomeDecodable
-			if k.client.IsWriteOnly() && answer.Record.IsDecodable && answer.Record.Label.Version == record.Version { // The leader has asked the holders.
-				record.markDecodable()
-			}
 			for _, stripe := range answer.Stripes {
 				checks = append(checks, newStripeCheck(record, stripe, checksAllShards))
 			}

@@ -706,8 +706,8 @@ The last changes of the previous section had no second reader:
 
 | Test | Change | Strictness |
 |---|---|---|
-| `TestKnownIssueDepositorCannotRepeatAnImport…`, two tests | `TestDepositorRepeatsAnImportWithOtherTimes`, `…OnlyWhileItsDocumentIsDecodable` | They assert the promise, and a failure for other contents and for lost shards. |
-| `TestNoMessageGivesACredentialAnythingOutsideItsScope` | A depositor may send `GetStripes` within its scope. | `TestParityRevealsNothingOutsideTheScope` now requires that the reply has no shard, name or sealed attributes. |
+| `TestKnownIssueDepositorCannotRepeatAnImportWithOtherTimes` | `TestDepositorRepeatsAnImportWithOtherTimes` | It asserts the promise, and a failure for other contents. |
+| `TestRefusedBagLeavesTheStoredOneValid` | It also imports an amended bag again. | Stricter |
 | `TestFinalizeBesideLateUpgraders` | The refusal names 6 required peers instead of 5. | Stricter: [five could store nothing](bugs/finalize-stops-every-store.md). |
 | Three of the 14 known issues of S3 tools | They are restored unchanged. | [The others also happen against MinIO](client-limits.md). |
 | `TestKnownIssueImportOnHomeLinksStarvesWrites` | Its bug is fixed. | `TestWritesOvertakeTheParityOfAnImportOnHomeLinks`, whose 10 overwrites must all succeed. Of 120 further ones, one may fail. |

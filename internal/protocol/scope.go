@@ -134,8 +134,8 @@ func authorizeScope(caller Caller, message Message) *Error {
 		visitObjects(request.Copies, getCopyObject, checkShard)
 	case *ListRecords, *GatherRecords, *GetEvents: // Their replies have only the scope.
 		checkRead()
-	case *GetStripes: // RestrictReply leaves a depositor no shard.
-		checkObject(request.Object)
+	case *GetStripes:
+		checkRead(request.Object)
 	case *ReadRequest:
 		checkRead(request.Object)
 	case *ReadBatchRequest:
@@ -163,10 +163,7 @@ func RestrictReply(caller Caller, reply Message, groupCount int) {
 	if scope == "" {
 		return
 	}
-	hideMembers := func(stripes []StripeLayout) []StripeLayout {
-		if caller.IsWriteOnly() {
-			return nil
-		}
+	hideMembers := func(stripes []StripeLayout) {
 		for _, stripe := range stripes {
 			for index := range stripe.Shards {
 				if label := &stripe.Shards[index].Label; !label.Object.IsParity() && !scope.HasObject(label.Object) {
@@ -174,14 +171,12 @@ func RestrictReply(caller Caller, reply Message, groupCount int) {
 				}
 			}
 		}
-		return stripes
 	}
 	switch reply := reply.(type) {
 	case *Location:
-		reply.StripeHints = hideMembers(reply.StripeHints)
+		hideMembers(reply.StripeHints)
 	case *ObjectStripes:
-		reply.Stripes = hideMembers(reply.Stripes)
-		RestrictReply(caller, &reply.Record, groupCount)
+		hideMembers(reply.Stripes)
 	case *EventPage:
 		reply.Events = slices.DeleteFunc(reply.Events, func(event Event) bool { return !scope.HasObject(event.Object) })
 	case *Record:

@@ -22,11 +22,10 @@ const (
 type reader struct {
 	leaderContext
 	storeDelays map[protocol.ObjectID]*storeDelay
-	shardProber shardProber
 }
 
 func newReader(shared leaderContext) *reader {
-	return &reader{leaderContext: shared, storeDelays: map[protocol.ObjectID]*storeDelay{}, shardProber: newShardProber(shared.reactor)}
+	return &reader{leaderContext: shared, storeDelays: map[protocol.ObjectID]*storeDelay{}}
 }
 
 func (r *reader) answerQuery(caller protocol.Caller, query protocol.Message, reply replyFunc) {
@@ -61,9 +60,6 @@ func (r *reader) answerQuery(caller protocol.Caller, query protocol.Message, rep
 			return selectReply(&record, err)
 		})
 	case *protocol.GetStripes:
-		if caller.IsWriteOnly() {
-			reply = r.shardProber.addProbe(reply)
-		}
 		r.answerConfirmed(reply, func() protocol.Message { return r.getStripes(request.Object) })
 	case *protocol.GetDerivation:
 		r.answerConfirmed(reply, func() protocol.Message { return r.getDerivation(caller.ID, request.Transfer) })

@@ -43,7 +43,7 @@ var scopeRules = map[string]scopeRule{
 }
 
 // readRequests are denied to the depositor of a collection, also within its scope.
-var readRequests = []string{"ReadRequest", "ReadBatchRequest", "ColumnRequest", "ListRecords", "GatherRecords", "GetEvents"}
+var readRequests = []string{"ReadRequest", "ReadBatchRequest", "ColumnRequest", "GetStripes", "ListRecords", "GatherRecords", "GetEvents"}
 
 // nameObject returns a request of the type of empty in which every object ID and upload is that of object.
 func nameObject(empty protocol.Message, object protocol.ObjectID) protocol.Message {
@@ -207,12 +207,6 @@ func TestParityRevealsNothingOutsideTheScope(t *testing.T) {
 			reader.expectCode(c.GetPeer(shard.Holder), dataPath, &protocol.ReadRequest{Object: shard.Label.Object, Length: -1}, protocol.CodeDenied)
 			writer.expectCode(c.witnesses[0], groupPath, nameObject(&protocol.PrepareStore{}, shard.Label.Object), protocol.CodeDenied)
 		}
-	}
-
-	depositor := c.loadProfileCaller(harness.InviteToCollections(t, c.Cluster, protocol.RoleDepositor, "letters").Path)
-	restricted := depositor.getReply(c.witnesses[0], groupPath, &protocol.GetStripes{Object: own[member].Label.Object}).(*protocol.ObjectStripes)
-	if record := restricted.Record; len(restricted.Stripes) > 0 || len(record.Name) > 0 || len(record.Attributes) > protocol.ClearAttributesSize {
-		t.Errorf("a depositor gets %+v, expected no stripe, name or sealed attributes", restricted)
 	}
 
 	name := stored[member].Name
