@@ -4,5 +4,5 @@
 - **Symptom:** After a copy through macOS, another export into the tree wrote each accented name again, and an import then stored both.
 - **Cause:** `export` compared paths byte by byte.
 - **Fix:** A document without a file of its own spelling takes the file of another one, unless that is a document too. The line of the attribute file follows.
-- **Cost:** A few `lstat` calls for each accented name, and a lookup for each converted one. A new document still gets its own spelling of each directory.
+- **Cost:** A few `lstat` calls for each accented name, and a lookup for each converted one. A missing file costs one listing for each converted directory above it: independent testing found that the first fix split a bag between two spellings of its directory.
 - **Test:** `TestExportWritesNoSecondFileBesideAnotherSpelling`.

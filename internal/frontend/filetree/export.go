@@ -56,6 +56,7 @@ type exporter struct {
 	leftoverRemovals        sync.Map // A *sync.Once for each directory below root.
 	partialDirectories      sync.Map // The directories below root in which removeLeftovers has seen a partialFile.
 	claimedSpellings        sync.Map // The results of findSpelling that differ from the names of their documents.
+	directorySpellings      sync.Map // For each directory with other spellings, the function that returns its choice.
 	unansweredGroups        sync.Map // The groups that failed a lookup of isKnownAbsent.
 
 	attributes               attributeChanges

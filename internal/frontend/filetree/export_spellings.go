@@ -2,9 +2,11 @@ package filetree
 
 import (
 	"context"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"custody/client"
 )
@@ -14,6 +16,10 @@ import (
 func (j *exporter) findSpelling(ctx context.Context, relative string) (string, error) {
 	if !hasOtherSpellings(relative) {
 		return relative, nil
+	}
+	directory, base := path.Split(relative)
+	if base == "" {
+		return j.findDirectorySpelling(ctx, directory)
 	}
 	existing := j.listExistingSpellings(relative)
 	if slices.Contains(existing, relative) {
@@ -28,7 +34,48 @@ func (j *exporter) findSpelling(ctx context.Context, relative string) (string, e
 			return spelling, nil
 		}
 	}
-	return relative, nil
+	directory, err := j.findDirectorySpelling(ctx, directory)
+	if slices.Contains(existing, directory+base) { // Another document has that file.
+		return relative, err
+	}
+	return directory + base, err
+}
+
+// findDirectorySpelling is findSpelling for a directory, which ends in a slash or is empty. A new file then joins the converted ones.
+func (j *exporter) findDirectorySpelling(ctx context.Context, directory string) (string, error) {
+	if !hasOtherSpellings(directory) {
+		return directory, nil
+	}
+	getSpelling, _ := j.directorySpellings.LoadOrStore(directory, sync.OnceValues(func() (string, error) { return j.chooseDirectorySpelling(ctx, directory) }))
+	return getSpelling.(func() (string, error))()
+}
+
+func (j *exporter) chooseDirectorySpelling(ctx context.Context, directory string) (string, error) {
+	parent, base := path.Split(strings.TrimSuffix(directory, "/"))
+	parent, err := j.findDirectorySpelling(ctx, parent)
+	exists := func(spelling string) bool {
+		_, err := j.root.Lstat(filepath.Clean(parent + spelling))
+		return err == nil
+	}
+	if err != nil || exists(base) {
+		return parent + base + "/", err
+	}
+	for _, spelling := range slices.DeleteFunc(listSpellings(base), func(spelling string) bool { return !exists(spelling) }) {
+		candidate := parent + spelling + "/"
+		if hasDocument, err := j.hasDocumentBelow(ctx, candidate); err != nil {
+			return directory, err
+		} else if _, isClaimed := j.claimedSpellings.LoadOrStore(candidate, nil); !hasDocument && !isClaimed {
+			return candidate, nil
+		}
+	}
+	return parent + base + "/", nil
+}
+
+func (j *exporter) hasDocumentBelow(ctx context.Context, directory string) (bool, error) {
+	for _, err := range j.archive.List(ctx, client.ListOptions{Prefix: j.Prefix + directory, RecordsOnly: true}) {
+		return err == nil, err
+	}
+	return false, nil
 }
 
 // listExistingSpellings tries the usual spellings of each segment.

@@ -226,6 +226,14 @@ func TestExportWritesNoSecondFileBesideAnotherSpelling(t *testing.T) {
 	cluster.RunCommand("export", "b", directory, "--overwrite").ExpectExitCode(0)
 	harness.ExpectFileTree(t, directory, testcluster.Documents{decomposedPath: []byte("second")})
 
+	// A further document joins the converted directory.
+	cluster.PutDocuments(testcluster.Documents{"b/K\u00f6hler/new/file": nil})
+	cluster.RunCommand("export", "b", directory).ExpectExitCode(0)
+	addedPath := norm.NFD.String("K\u00f6hler/new/file")
+	harness.ExpectFileTree(t, directory, testcluster.Documents{decomposedPath: []byte("second"), addedPath: {}})
+	cluster.RunCommand("rm", "b/K\u00f6hler/new/file").ExpectExitCode(0)
+	testassert.RequireNoError(t, os.RemoveAll(filepath.Join(directory, filepath.Dir(addedPath))))
+
 	// The line of the attribute file has not been converted, and has an edit.
 	attributePath := filepath.Join(directory, filepath.Dir(decomposedPath), filetree.AttributeFileName)
 	testassert.RequireNoError(t, os.WriteFile(attributePath, []byte(`{"name":"caf\u00e9","content_type":"text/edited"}`), 0o600))
