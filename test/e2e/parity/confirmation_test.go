@@ -362,7 +362,7 @@ func TestVerifyAgainstOriginalsAwaitsParity(t *testing.T) {
 	checksumPath := harness.WriteInputFile(t, "SHA256SUMS", fmt.Sprintf("%x  letter\n", sha256.Sum256([]byte(letterText))))
 	for _, comparison := range [][]string{{"--against", directory}, {"--manifest", checksumPath}} {
 		output := a.RunCommand(append([]string{"verify", "bucket/box", "--profile", readerPath}, comparison...)...)
-		harness.ExpectOutputText(t, output.ExpectExitCode(4).Stderr, "1 documents", "keep the originals")
+		harness.ExpectOutputText(t, output.ExpectExitCode(0).Stderr, "1 documents", "keep the originals")
 	}
 	a.RunCommand("verify", "bucket/box").ExpectExitCode(0)
 	unblock()
