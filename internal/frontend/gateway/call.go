@@ -59,6 +59,7 @@ type call struct {
 	// From the backend to itself and to the response.
 	sourceVersion client.Version // The version on which a copy's conditions were evaluated.
 	sourceName    string
+	sourceETag    string
 	// replacedVersion, if not zero, is the version of the destination from which the call has copied.
 	replacedVersion client.Version
 	copyResult      *client.Info      // Of a successful CopyObject.

@@ -42,7 +42,7 @@ func (b *backend) UploadPart(ctx context.Context, _, _ string, id gofakes3.Uploa
 	if current.sourceName == current.getName() {
 		upload.RecordReplacedVersion(current.sourceVersion)
 	} else if current.sourceName != "" {
-		if !upload.PinSourceVersion(current.sourceName, current.sourceVersion) && !current.isConditionalRead() {
+		if !upload.PinSourceETag(current.sourceName, current.sourceETag) && !current.isConditionalRead() {
 			return "", gofakes3.ErrorMessage(gofakes3.ErrPreconditionFailed, "the source was replaced after an earlier part was copied from it: start the copy again")
 		}
 		upload.HasForeignPart.Store(true)

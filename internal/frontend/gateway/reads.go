@@ -28,7 +28,7 @@ func (b *backend) HeadObject(ctx context.Context, bucket, key string) (*gofakes3
 	}
 	b.guard.ConfirmLookup(ctx, &current.guarded, &record)
 	b.guard.RecordLookup(&current.guarded, &record)
-	current.sourceName, current.sourceVersion = record.Name, record.Version
+	current.sourceName, current.sourceVersion, current.sourceETag = record.Name, record.Version, record.GetETag()
 	return current.checkRecord(key, &record)
 }
 

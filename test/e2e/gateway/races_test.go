@@ -522,6 +522,8 @@ func TestMultipartCopyJoinsNoVersionsOfItsSource(t *testing.T) {
 	copyPart(uploadPath, 1).ExpectResult(t, http.StatusOK, "")
 	copyPart(gateway.CreateUpload("/bucket/copy"), 1, rcloneUserAgent).ExpectResult(t, http.StatusOK, "")
 
+	gateway.StoreObject(t, "/bucket/source", "older", "Content-Type: text/plain")
+	copyPart(uploadPath, 3).ExpectResult(t, http.StatusOK, "")
 	gateway.StoreObject(t, "/bucket/source", "hello")
 	copyPart(uploadPath, 2).ExpectResult(t, http.StatusPreconditionFailed, "PreconditionFailed")
 	copyPart(uploadPath, 2, "X-Amz-Copy-Source-If-Match: "+helloETag).ExpectResult(t, http.StatusOK, "")

@@ -45,8 +45,8 @@ type Upload struct {
 	expiry                     *time.Timer
 	fileSize                   int64
 	replacedVersion            client.Version
-	sourceVersions             map[string]client.Version // By name, the version from which the first part of that source was copied.
-	parts                      map[int]Part              // By part number; nil once the upload is removed.
+	sourceETags                map[string]string // By name, that of the contents from which the first part of that source was copied.
+	parts                      map[int]Part      // By part number; nil once the upload is removed.
 }
 
 // Part is an immutable staged part.
@@ -194,15 +194,16 @@ func (u *Upload) RecordReplacedVersion(version client.Version) {
 	u.replacedVersion = min(cmp.Or(u.replacedVersion, version), version)
 }
 
-// PinSourceVersion reports whether every part of the source name, including the one that is about to be copied, is from version.
-func (u *Upload) PinSourceVersion(name string, version client.Version) (isPinnedVersion bool) {
+// PinSourceETag reports whether every part of the source name, including the one that is about to be copied, is from the contents with etag.
+// A key rotation or new metadata changes only the version.
+func (u *Upload) PinSourceETag(name, etag string) (isPinned bool) {
 	u.area.mutex.Lock()
 	defer u.area.mutex.Unlock()
-	if u.sourceVersions == nil {
-		u.sourceVersions = map[string]client.Version{}
+	if u.sourceETags == nil {
+		u.sourceETags = map[string]string{}
 	}
-	u.sourceVersions[name] = cmp.Or(u.sourceVersions[name], version)
-	return u.sourceVersions[name] == version
+	u.sourceETags[name] = cmp.Or(u.sourceETags[name], etag)
+	return u.sourceETags[name] == etag
 }
 
 // GetReplacedVersion returns the oldest version that RecordReplacedVersion has received, or zero.
