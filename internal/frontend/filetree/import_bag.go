@@ -199,7 +199,14 @@ func (j *importer) getBagDigest(item importItem) string {
 
 // isOfOtherBag reports whether record is the bagit.txt of another bag than that of item, whose manifests may not be stored yet.
 func (j *importer) isOfOtherBag(item importItem, record *client.Record) bool {
-	return j.checksBags() && record.IsOfOtherBag(j.getBagDigest(item))
+	if !j.checksBags() || !record.IsOfOtherBag(j.getBagDigest(item)) {
+		return false
+	}
+	// Other tools amend a bag without its digest. If each manifest has a document, their comparison decides.
+	bag, _ := j.bags.findBag(item.Path)
+	return slices.ContainsFunc(bag.tagItems, func(tag importItem) bool {
+		return slices.Contains(fixity.ListDefiningTagNames(), strings.TrimPrefix(tag.Path, bag.path)) && bag.getTagPhase(tag) != phaseComparison
+	})
 }
 
 // importTagFiles refuses each bag whose prefix has another one, and stores the tag files of the others.

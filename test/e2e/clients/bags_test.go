@@ -124,6 +124,10 @@ func TestRefusedBagLeavesTheStoredOneValid(t *testing.T) {
 	cluster.RunCommand("import", writeTemporaryTree(t, extended), "reports/box", "--profile", writer.Path, "--overwrite").ExpectExitCode(0)
 	cluster.RunCommand("export", "reports/box", exported, "--profile", writer.Path, "--overwrite").ExpectExitCode(0)
 	harness.ExpectFileTree(t, exported, extended)
+
+	amended := writeTemporaryTree(t, createBag("", "sha256", map[string]string{"letter": "amended", "photo": "photo"}))
+	cluster.RunCommand("import", amended, "reports/box", "--profile", writer.Path, "--overwrite", "--skip-bag-check").ExpectExitCode(0)
+	cluster.RunCommand("import", amended, "reports/box", "--profile", writer.Path).ExpectExitCode(0)
 }
 
 func TestImportReportsABagThatAConcurrentOneHasInvalidated(t *testing.T) {
