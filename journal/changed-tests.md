@@ -741,3 +741,4 @@ Nobody else has checked these changes. [The causes](staged-commit-checks.md#fail
 | The simulator's oracle for T2 | A mark counts as a loss only for a retired peer. | Stricter. |
 | The promise checker | It takes a holder away after confirmed writes and deletes. A rescue reads at least once. | Stricter. The later phases keep their random streams. |
 | The mutation "revoked holder is awaited" | It follows the new source text. | As strict. |
+| `waitForAgreement` of the promise checker | It scans once more if its first complete scan ends after the grace period. | On home links one such scan reported rows whose stripes a witness log shows as removed a second earlier. A lasting difference still fails; a document's surplus copy gets the time of one more scan. |

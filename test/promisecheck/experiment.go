@@ -352,6 +352,7 @@ func (e *experiment) waitForAgreement(ctx context.Context, rebuiltGroups []clien
 	var parity *parityComparison // Of all complete scans so far.
 	for deadline := time.Now().Add(rotationGracePeriod); ; sleepFor(ctx, listingPause) {
 		scan, err := e.readRecordsAndDisks(ctx, rebuiltGroups)
+		isFirstScan := err == nil && parity == nil // It cannot tell lasting differences of parity from those in transit.
 		if err == nil {
 			scan.Parity.retainMismatchesOf(parity)
 			parity = &scan.Parity
@@ -361,7 +362,7 @@ func (e *experiment) waitForAgreement(ctx context.Context, rebuiltGroups []clien
 		if err == nil && len(violations) == 0 {
 			e.printProgress("disks and records agree, with %d kept copies", len(scan.KeptCopies))
 			return scan
-		} else if time.Now().After(deadline) || ctx.Err() != nil {
+		} else if time.Now().After(deadline) && !isFirstScan || ctx.Err() != nil {
 			e.printProgress("disks and records disagree: %q; error of the last scan: %v", violations[:min(len(violations), maxPrintedViolationCount)], err)
 			return scan
 		}
