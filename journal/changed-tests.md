@@ -710,7 +710,7 @@ The last changes of the previous section had no second reader:
 | `TestRefusedBagLeavesTheStoredOneValid` | It also imports an amended bag again. | Stricter |
 | `TestFinalizeBesideLateUpgraders` | The refusal names 6 required peers instead of 5. | Stricter: [five could store nothing](bugs/finalize-stops-every-store.md). |
 | Three of the 14 known issues of S3 tools | They are restored unchanged. | [The others also happen against MinIO](client-limits.md). |
-| `TestKnownIssueImportOnHomeLinksStarvesWrites` | Its bug is fixed. | `TestWritesOvertakeTheParityOfAnImportOnHomeLinks`, whose 10 overwrites must all succeed. Of 120 further ones, one may fail. |
+| `TestKnownIssueImportOnHomeLinksStarvesWrites` | Its bug is fixed. | `TestWritesOvertakeTheParityOfAnImportOnHomeLinks`, whose 10 overwrites must all succeed. So must 120 further ones. |
 | `TestClassesAndParityMakeNoDocumentLateOnHomeLinks` | [Its derivations had up to five times the rate of real ones](bugs/simulated-derivations-overloaded-uplinks.md). | They share one rate. Every limit is unchanged. The `mixed` case still fails for a late document, but misses its share of protected ones, and is now `TestKnownIssueParityStaysOnItsEncodersOnMixedUplinks`. |
 | The mutation that keeps a stripe's offset with new sources | `chooseSources` became a method. | The same mutation of the new text. |
 | `TestKnownIssueLargeEntriesDeposeALeaderOnASlowUplink`, `TestKnownIssueInvitationHasNoIPv6AddressOfItsContacts` | Fixed. | Inverted and renamed. `TestKnownIssueLargeEntriesStarveWritesOnASlowUplink` shows what remains of the first. |
@@ -738,7 +738,10 @@ Nobody else has checked these changes. [The causes](staged-commit-checks.md#fail
 | Test | Change | Effect |
 |---|---|---|
 | `TestDocumentationStaysWithinItsWordLimits` | The README may have 1,310 words instead of 1,100. | It has one line for each open cause. |
-| The simulator's oracle for T2 | A mark counts as a loss only for a retired peer. | Stricter. |
+| The simulator's oracle for T2 | A mark counts as a loss only for a retired peer, or for a shard that is on no disk. | Stricter. A second reader added the latter case, without which it was partly weaker. |
 | The promise checker | It takes a holder away after confirmed writes and deletes. A rescue reads at least once. | Stricter. The later phases keep their random streams. |
 | The mutation "revoked holder is awaited" | It follows the new source text. | As strict. |
 | `waitForAgreement` of the promise checker | It scans once more if its first complete scan ends after the grace period. | On home links one such scan reported rows whose stripes a witness log shows as removed a second earlier. A lasting difference still fails; a document's surplus copy gets the time of one more scan. |
+| `TestClassesAndParityMakeNoDocumentLateOnHomeLinks/mixed` | Restored after a second reader's check. The known issue beside it uses the slower, realistic rate of derivations. | As strict. Its longest hold is 85.8 s of 90. |
+| `TestWritesOvertakeTheParityOfAnImportOnHomeLinks` | It allows no failed write, and uses that realistic rate. | Stricter than its first version. |
+| `accessRules`; `structs_v2.json` | A reader may send `AwaitProtection`; `ReleaseWitness` has a rule; the fixtures have the appended fields. | They follow the protocol. |

@@ -17,7 +17,7 @@ var parityRegistrations = []registration{
 	register[GetStripes](183, readerRoles).since(FormatVersioned),
 	register[ObjectStripes](184, noRoles).since(FormatVersioned),
 	register[ReportSources](187, allRoles).since(FormatVersioned),
-	register[AwaitProtection](188, storeRoles).since(FormatVersioned),
+	register[AwaitProtection](188, readerRoles).since(FormatVersioned),
 	register[Protection](189, noRoles).since(FormatVersioned),
 	register[ClearFormerHolder](192, RoleAdministrator).since(FormatVersioned),
 	register[CheckFormerCopies](193, RolePeer).since(FormatVersioned),

@@ -70,6 +70,9 @@ func (t toleranceOracle) isReportedLost(shard shardFacts) bool {
 
 // mayRemain accepts a shard that is on its disk, or whose loss nobody has reported.
 func (t toleranceOracle) mayRemain(shard shardFacts) bool {
+	if mark, _ := t.state.ledger.GetStripes().FindMissingHolder(shard.holder.record.ID); mark.IsLost && !shard.isOnDisk() {
+		return false
+	}
 	_, isLost := t.getMark(shard.holder)
 	return !t.isReportedLost(shard) || !isLost && shard.isOnDisk()
 }

@@ -349,12 +349,12 @@ func TestShardsStayApartAfterAnEvacuationAndARepair(t *testing.T) {
 
 // rotateDuringFirstEncoding fails t if a document is late. It returns an error unless half of the documents get an established stripe in 8 epochs.
 // loadShare is that of the documents alone.
-func rotateDuringFirstEncoding(t *testing.T, loadShare float64, uplinkFactors ...float64) (violation error) {
+func rotateDuringFirstEncoding(t *testing.T, loadShare float64, sharesDerivationRate bool, uplinkFactors ...float64) (violation error) {
 	t.Helper()
 	size := createHomeShape(loadShare)
 	size.Parity, size.groupCount = true, 9
 	runOneSeed(t, size, func(c *cluster) {
-		c.links.sharesDerivationRate = true
+		c.links.sharesDerivationRate = sharesDerivationRate
 		c.setUplinks(uplinkFactors...)
 		c.importDocuments()
 		var longest time.Duration
@@ -384,10 +384,11 @@ func TestClassesAndParityMakeNoDocumentLateOnHomeLinks(t *testing.T) {
 	}{
 		"equal":          {0.6, []float64{1}},
 		"few slow peers": {0.5, []float64{0.2, 10, 10, 10, 10, 10}},
+		"mixed":          {0.7, mixedUplinkFactors}, // Each derivation has the whole read rate.
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if err := rotateDuringFirstEncoding(t, test.loadShare, test.uplinkFactors...); err != nil {
+			if err := rotateDuringFirstEncoding(t, test.loadShare, name != "mixed", test.uplinkFactors...); err != nil {
 				t.Fatal(err)
 			}
 		})
@@ -398,7 +399,7 @@ func TestClassesAndParityMakeNoDocumentLateOnHomeLinks(t *testing.T) {
 func TestKnownIssueParityStaysOnItsEncodersOnMixedUplinks(t *testing.T) {
 	t.Parallel()
 	testassert.SkipIfShort(t)
-	testassert.ExpectKnownIssue(t, rotateDuringFirstEncoding(t, 0.7, mixedUplinkFactors...))
+	testassert.ExpectKnownIssue(t, rotateDuringFirstEncoding(t, 0.7, true, mixedUplinkFactors...))
 }
 
 func TestEachClassHasItsOwnCollector(t *testing.T) {
@@ -451,7 +452,6 @@ func TestWritesOvertakeTheParityOfAnImportOnHomeLinks(t *testing.T) {
 		c.RunFor(operationTimeout)
 		failed := slices.DeleteFunc(operations, func(op *operation) bool { return op.result == resultOK })
 		t.Logf("the longest overwrite took %s", longest)
-		// About one also waits for a fill, and then needs 15 s of operationTimeout. A real client has 30 s.
-		c.assertTrue(len(failed) <= 1, "%d of %d overwrites have failed, expected at most 1", len(failed), writeCount)
+		c.assertTrue(len(failed) == 0, "%d of %d overwrites have failed, expected none", len(failed), writeCount)
 	})
 }

@@ -100,9 +100,6 @@ func (j *verifier) awaitProtection(ctx context.Context) error {
 		err = protocol.NewError(client.CodeHolderUnreachable, "%d of their holders have failed since the read", len(stranded))
 	case err == nil, errors.Is(err, client.ErrNoParity): // Each write has warned of that.
 		return nil
-	case client.GetCode(err) == client.CodeDenied: // A reader cannot tell late parity from an archive that is too small for any.
-		j.tracker.reportWarning("%d documents have only one copy, so keep the originals: only a profile that may store can await their parity", j.waiter.GetPendingCount())
-		return nil
 	}
 	return fmt.Errorf("%d documents are intact, but have only one copy, so keep the originals and run the command again: %w", j.waiter.GetPendingCount()+int64(len(stranded)), err)
 }

@@ -112,7 +112,7 @@ var accessRules = map[string]accessRule{
 	"ColumnRequest":     {roles: allRoles, path: dataPath},
 	"ReportSources":     {roles: allRoles, path: groupPath},
 	"GetStripes":        {roles: readerRoles, path: groupPath},
-	"AwaitProtection":   {roles: storeRoles, path: groupPath},
+	"AwaitProtection":   {roles: readerRoles, path: groupPath},
 	"GetStagedStore":    {roles: storeRoles, path: groupPath},
 
 	"PrepareDerivation": {}, "RemoveParity": {}, "MarkHolders": {}, "Derivation": {}, "ColumnHeader": {}, "ColumnGrants": {}, "ObjectStripes": {}, "Protection": {},

@@ -360,13 +360,23 @@ func TestVerifyAgainstOriginalsAwaitsParity(t *testing.T) {
 	unblock, readerPath := a.blockParity(), harness.InviteProfile(t, a.Cluster, "reader").Path
 	harness.ExpectOutputText(t, a.RunCommand("import", directory, "bucket/box", "--no-wait").ExpectExitCode(0).Stderr, "keep the originals")
 	checksumPath := harness.WriteInputFile(t, "SHA256SUMS", fmt.Sprintf("%x  letter\n", sha256.Sum256([]byte(letterText))))
-	for _, comparison := range [][]string{{"--against", directory}, {"--manifest", checksumPath}} {
-		output := a.RunCommand(append([]string{"verify", "bucket/box", "--profile", readerPath}, comparison...)...)
-		harness.ExpectOutputText(t, output.ExpectExitCode(0).Stderr, "1 documents", "keep the originals")
-	}
 	a.RunCommand("verify", "bucket/box").ExpectExitCode(0)
+	comparisons := [][]string{{"--against", directory}, {"--against", directory, "--profile", readerPath}, {"--manifest", checksumPath, "--profile", readerPath}}
+	exited := make(chan testcluster.Output, len(comparisons))
+	for _, comparison := range comparisons {
+		command := a.NewCommand(append([]string{"verify", "bucket/box"}, comparison...)...)
+		testassert.RequireNoError(t, command.Start())
+		go func() { exited <- command.WaitForOutput() }()
+	}
+	select {
+	case output := <-exited:
+		t.Fatalf("verify has exited with %d while parity is blocked, expected that it waits", output.ExitCode)
+	case <-time.After(2 * time.Second):
+	}
 	unblock()
-	a.RunCommand("verify", "bucket/box", "--against", directory).ExpectExitCode(0)
+	for range comparisons {
+		(<-exited).ExpectExitCode(0)
+	}
 	a.expectSurvival("bucket/box/letter", []byte(letterText), a.GetHolder("bucket/box/letter"))
 }
 
