@@ -99,9 +99,6 @@ func (r Record) describeDamage() error {
 	return protocol.NewError(r.Damage, format, r.Holder, r.ObjectID.GetKind())
 }
 
-// DependsOnItsCopy reports whether the group knows of no parity that could replace the copy of this version.
-func (r Record) DependsOnItsCopy() bool { return !r.IsProtected && !r.isDecodable }
-
 // markDecodable records that Damage concerns only the copy.
 func (r *Record) markDecodable() { r.Damage, r.CopyDamage = CodeOK, r.Damage }
 

@@ -501,3 +501,5 @@ The run with 100 peers was last made at abff17f. On mixed links, `ls --timeout 5
 
 The checker now takes a holder away directly after confirmed writes and deletes, and reads those names without it. The holder's disk returns afterwards, because the later phases need its other documents.
 At `821acfc9`, `-peers 100 -seed 7 -epoch 10s -clients 12` passed all 28 checks, with 245,296 operations and 77 faults, on a machine that also ran other tests. The full disk was omitted, because the mount was denied.
+**At `124f12ff`, `-links home -outbound-only 0.7 -peers 36 -seed 11` did not pass:** 23 of 28 checks did, among them linearizability and the survival of confirmed writes. The test suite shared the machine.
+As at 3a0cc49, the recovery of a second lost group got one late run, and stayed unfinished. Every later listing was therefore incomplete, and `ls --timeout 5s` of the large group also failed. The checks of the final states compare with that listing, so they show nothing either way.

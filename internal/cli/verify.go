@@ -36,7 +36,7 @@ A document without a file counts as extra, which is no failure.
 With --manifest, compare the documents with a file of 'custody attest', a list of sha256sum or its relatives, or a BagIt
 manifest, whose paths are relative to PREFIX. Extra documents are then not read. An attestation supplies a default PREFIX.
 
-Both comparisons then wait for the parity of each document that has only one copy.
+Both comparisons then wait for the parity of each document that is not protected.
 
 Each problem is listed on stderr. The exit code is 0 only if there is none, 4 if all of them may pass,
 3 if PREFIX has no documents, and otherwise 1. The archive keeps one copy of each document, so it is not a backup.`,

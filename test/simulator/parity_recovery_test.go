@@ -222,6 +222,29 @@ func TestClosedGroupReplacesTheStripesOfALostEncoder(t *testing.T) {
 	})
 }
 
+func TestClosedGroupRepairsTheStripesOfItsSurvivor(t *testing.T) {
+	t.Parallel()
+	runScript(t, raidShape, func(c *cluster) {
+		sleeper := c.closeGroupBesideASleeper(true)
+		for range protocol.SpareShardCount + 1 {
+			shards := c.getStripeTable().ListLayouts(c.objects[0])[0].Shards
+			index := slices.IndexFunc(shards, func(shard protocol.ShardLocation) bool {
+				return shard.Label.Object.IsParity() && c.hostsByID[shard.Holder].isRunning()
+			})
+			c.assertTrue(index >= 0, "the stripe has no row left")
+			lost := c.hostsByID[shards[index].Holder]
+			lost.destroyHost()
+			c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{lost.record.ID}})
+			c.RunFor(2 * time.Minute)
+		}
+		c.assertTrue(c.oracle.groups[0].ledger.GetRecovery().IsClosed(), "the group has opened beside the sleeper")
+		sleeper.startPeer()
+		c.assertSurvivesAnyDisk(c.objects...)
+		c.waitUntilOpen()
+		c.assertAllDocumentsAreRead()
+	})
+}
+
 // The survivor has missed the fills of a bulk delete, so only their holders' labels can bring them back.
 func TestSleepersThatWakeInDangerKeepTheRowsThatTheSurvivorHasMissed(t *testing.T) {
 	t.Parallel()

@@ -76,9 +76,7 @@ func (l *Ledger) isAdmittedCopy(sender protocol.PeerID, command *protocol.Prepar
 }
 
 func (l *Ledger) prepareDerivation(entry *protocol.LogEntry, command *protocol.PrepareDerivation) protocol.Message {
-	// A merge could add a record of an output, except of a stripe of this generation, whose ID is random.
-	isInherited := func(plan protocol.StripePlan) bool { return l.stripes.GetGuard().IsInherited(plan.ID) }
-	if l.recovery.MayAddStripes() && (l.format < protocol.FormatTolerance || !l.recovery.AwaitsOnlyHolders() || slices.ContainsFunc(command.Stripes, isInherited)) {
+	if l.recovery.MayAddStripes() && (l.format < protocol.FormatTolerance || !l.recovery.AwaitsOnlyHolders()) { // A merge would cancel the outputs.
 		return l.newClosedError()
 	}
 	if err := l.checkTransferCapacity(); err != nil {

@@ -369,3 +369,23 @@ func TestFilledSlotCountsTwiceForTheLastReceiver(t *testing.T) {
 	f.prepareMove(getObjectID(slotNames[0]), peerA)
 	expectEqual(t, "HasFatalHandoff with 17 shards", guard.HasFatalHandoff(f.getMember(0)), false)
 }
+
+func TestAdoptedRowCancelsTheFillOfAClosedGroup(t *testing.T) {
+	f := newTolerantFixture(t, 1)
+	var copies []protocol.Record
+	for record := range f.IterateRecords() {
+		copies = append(copies, *record)
+	}
+	f.beginGeneration()
+	for _, record := range copies {
+		f.adoptLabel(record.GetHolder(), record.Label)
+	}
+	f.applyCommand(writer, &protocol.RecordProgress{AskedPeers: []protocol.PeerID{peerA}})
+	transfer := f.prepareDerivation(protocol.StripePlan{ID: 1, ParitySlots: 1 << 0}).Transfer
+	expectEqual(t, "presence of the fill", f.IsPending(transfer), true)
+	found := f.records.FindObject(getRowID(1, 8)).Label
+	found.Object = getRowID(1, 0)
+	f.adoptLabel(peerB, found)
+	expectEqual(t, "label of the row", f.records.FindObject(found.Object).Label, found)
+	expectEqual(t, "presence of the fill after the adoption", f.IsPending(transfer), false)
+}

@@ -128,7 +128,7 @@ func (c leaderContext) runsRebuilds() bool {
 	return c.allowsParity() && (!c.isParityOff() || c.getStripes().GetStripeCount() > 0) && c.leader.IsCurrent() && c.leader.HasAppliedEarlierTerms()
 }
 
-// encodesWhileClosed reports whether a closed group marks missing holders, makes stripes for the documents that lack one, and repairs those. It removes none.
+// encodesWhileClosed reports whether a closed group marks missing holders, makes stripes for the documents that lack one, and repairs stripes. It removes and replaces none.
 func (c leaderContext) encodesWhileClosed() bool {
 	state := c.leader.GetLedger()
 	return state.GetFormat() >= protocol.FormatTolerance && state.GetRecovery().AwaitsOnlyHolders() && !c.isParityOff() && c.leader.IsCurrent() && c.leader.HasAppliedEarlierTerms()
@@ -254,9 +254,7 @@ func (p *parityPlanner) planWork() {
 		plan.Jobs = slices.DeleteFunc(plan.Jobs, func(job repairplan.Job) bool { return len(job.Documents) == 0 })
 	}
 	if p.wasClosed = p.encodesWhileClosed(); p.wasClosed {
-		plan = repairplan.Plan{Jobs: slices.DeleteFunc(plan.Jobs, func(job repairplan.Job) bool {
-			return job.Kind == repairplan.JobRestripe || table.GetGuard().IsInherited(job.Stripe)
-		})}
+		plan = repairplan.Plan{Jobs: slices.DeleteFunc(plan.Jobs, func(job repairplan.Job) bool { return job.Kind == repairplan.JobRestripe })}
 	}
 	p.removeParity(plan)
 	p.deriver.replaceJobs(plan.Jobs)

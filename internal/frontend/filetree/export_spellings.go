@@ -21,24 +21,18 @@ func (j *exporter) findSpelling(ctx context.Context, relative string) (string, e
 	if base == "" {
 		return j.findDirectorySpelling(ctx, directory)
 	}
-	existing := j.listExistingSpellings(relative)
-	if slices.Contains(existing, relative) {
-		return relative, nil
-	}
-	for _, spelling := range existing {
-		isDocument, err := j.archive.HasRecord(ctx, j.Prefix+spelling)
-		if err != nil && client.GetCode(err) != client.CodeInvalid { // The form NFD can exceed the size of a name.
-			return relative, err
-		}
-		if _, isClaimed := j.claimedSpellings.LoadOrStore(spelling, nil); !isDocument && !isClaimed {
-			return spelling, nil
-		}
-	}
-	directory, err := j.findDirectorySpelling(ctx, directory)
-	if slices.Contains(existing, directory+base) { // Another document has that file.
+	localDirectory, err := j.findDirectorySpelling(ctx, directory)
+	if err != nil {
 		return relative, err
 	}
-	return directory + base, err
+	base, err = j.chooseSpelling(localDirectory, base, func(spelling string) (bool, error) {
+		isDocument, err := j.archive.HasRecord(ctx, j.Prefix+directory+spelling)
+		if client.GetCode(err) == client.CodeInvalid { // The form NFD can exceed the size of a name.
+			return false, nil
+		}
+		return isDocument, err
+	})
+	return localDirectory + base, err
 }
 
 // findDirectorySpelling is findSpelling for a directory, which ends in a slash or is empty. A new file then joins the converted ones.
@@ -52,23 +46,31 @@ func (j *exporter) findDirectorySpelling(ctx context.Context, directory string) 
 
 func (j *exporter) chooseDirectorySpelling(ctx context.Context, directory string) (string, error) {
 	parent, base := path.Split(strings.TrimSuffix(directory, "/"))
-	parent, err := j.findDirectorySpelling(ctx, parent)
-	exists := func(spelling string) bool {
-		_, err := j.root.Lstat(filepath.Clean(parent + spelling))
-		return err == nil
+	localParent, err := j.findDirectorySpelling(ctx, parent)
+	if err != nil {
+		return directory, err
 	}
-	if err != nil || exists(base) {
-		return parent + base + "/", err
+	base, err = j.chooseSpelling(localParent, base, func(spelling string) (bool, error) { return j.hasDocumentBelow(ctx, parent+spelling+"/") })
+	return localParent + base + "/", err
+}
+
+// chooseSpelling returns the name in localDirectory for the segment base. isStored reports whether a sibling in the archive has a spelling.
+func (j *exporter) chooseSpelling(localDirectory, base string, isStored func(spelling string) (bool, error)) (string, error) {
+	existing := slices.DeleteFunc(listSpellings(base), func(spelling string) bool {
+		_, err := j.root.Lstat(filepath.Clean(localDirectory + spelling))
+		return err != nil
+	})
+	if slices.Contains(existing, base) {
+		return base, nil
 	}
-	for _, spelling := range slices.DeleteFunc(listSpellings(base), func(spelling string) bool { return !exists(spelling) }) {
-		candidate := parent + spelling + "/"
-		if hasDocument, err := j.hasDocumentBelow(ctx, candidate); err != nil {
-			return directory, err
-		} else if _, isClaimed := j.claimedSpellings.LoadOrStore(candidate, nil); !hasDocument && !isClaimed {
-			return candidate, nil
+	for _, spelling := range existing {
+		if isSibling, err := isStored(spelling); err != nil {
+			return base, err
+		} else if _, isClaimed := j.claimedSpellings.LoadOrStore(localDirectory+spelling, nil); !isSibling && !isClaimed {
+			return spelling, nil
 		}
 	}
-	return parent + base + "/", nil
+	return base, nil
 }
 
 func (j *exporter) hasDocumentBelow(ctx context.Context, directory string) (bool, error) {
@@ -76,23 +78,6 @@ func (j *exporter) hasDocumentBelow(ctx context.Context, directory string) (bool
 		return err == nil, err
 	}
 	return false, nil
-}
-
-// listExistingSpellings tries the usual spellings of each segment.
-func (j *exporter) listExistingSpellings(relative string) []string {
-	existing := []string{""}
-	for segment := range strings.SplitAfterSeq(relative, "/") {
-		var children []string
-		for _, parent := range existing {
-			for _, spelling := range listSpellings(segment) {
-				if _, err := j.root.Lstat(filepath.Clean(parent + spelling)); err == nil {
-					children = append(children, parent+spelling)
-				}
-			}
-		}
-		existing = children
-	}
-	return existing
 }
 
 // adoptLine gives the line of another spelling of name to name, unless that spelling has a file of its own in directory.

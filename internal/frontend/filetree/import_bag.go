@@ -202,9 +202,9 @@ func (j *importer) isOfOtherBag(item importItem, record *client.Record) bool {
 	if !j.checksBags() || !record.IsOfOtherBag(j.getBagDigest(item)) {
 		return false
 	}
-	// Other tools amend a bag without its digest. If each manifest has a document, their comparison decides.
+	// Other tools amend a bag without its digest. If each manifest has a document, their comparison decides. An overwrite renews the digest.
 	bag, _ := j.bags.findBag(item.Path)
-	return slices.ContainsFunc(bag.tagItems, func(tag importItem) bool {
+	return j.Overwrite || slices.ContainsFunc(bag.tagItems, func(tag importItem) bool {
 		return slices.Contains(fixity.ListDefiningTagNames(), strings.TrimPrefix(tag.Path, bag.path)) && bag.getTagPhase(tag) != phaseComparison
 	})
 }

@@ -81,7 +81,7 @@ func Verify(ctx context.Context, archive *client.Client, options VerifyOptions, 
 }
 
 func (j *verifier) addAwaitedVersion(record client.Record) {
-	if j.waiter != nil && record.DependsOnItsCopy() {
+	if j.waiter != nil && !record.IsProtected {
 		j.waiter.Add(record.Info)
 	}
 }
@@ -100,8 +100,10 @@ func (j *verifier) awaitProtection(ctx context.Context) error {
 		err = protocol.NewError(client.CodeHolderUnreachable, "%d of their holders have failed since the read", len(stranded))
 	case err == nil, errors.Is(err, client.ErrNoParity): // Each write has warned of that.
 		return nil
+	case client.GetCode(err) == client.CodeDenied:
+		err = protocol.NewError(client.CodeOverloaded, "a witness of an earlier release lets no reader await their parity")
 	}
-	return fmt.Errorf("%d documents are intact, but have only one copy, so keep the originals and run the command again: %w", j.waiter.GetPendingCount()+int64(len(stranded)), err)
+	return fmt.Errorf("%d documents are intact, but would not survive the loss of one peer, so keep the originals and run the command again: %w", j.waiter.GetPendingCount()+int64(len(stranded)), err)
 }
 
 // listRecords also lists the other spellings of the prefix, below which an import finds the documents of its files too.

@@ -98,6 +98,16 @@ func TestImportStoresOnlyTheCompleteBagsOfADirectory(t *testing.T) {
 	harness.ExpectTreeSummary(t, cluster.RunCommand("import", source, "b", "--json", "--skip-bag-check", "--skip-links"), 0, harness.TreeSummary{CopiedCount: 7, UnchangedCount: 4})
 }
 
+func TestOverwrittenBagCanRegainItsManifest(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})
+	cluster.RunCommand("import", writeTemporaryTree(t, createBag("", "sha256", map[string]string{"letter": "letter"})), "box/bag").ExpectExitCode(0)
+	amended := writeTemporaryTree(t, createBag("", "sha256", map[string]string{"letter": "letter", "photo": "photo"}))
+	cluster.RunCommand("import", amended, "box/bag", "--overwrite").ExpectExitCode(0)
+	cluster.RunCommand("rm", "box/bag/manifest-sha256.txt").ExpectExitCode(0)
+	cluster.RunCommand("import", amended, "box/bag").ExpectExitCode(0)
+}
+
 func TestRefusedBagLeavesTheStoredOneValid(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{PausesRotation: true})

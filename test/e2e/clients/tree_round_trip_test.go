@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"os/exec"
@@ -210,6 +211,24 @@ func TestDepositorStoresNoSecondSpellingOfAName(t *testing.T) {
 	testassert.RequireNoError(t, os.Rename(filepath.Join(directory, composed), filepath.Join(directory, norm.NFD.String(composed))))
 	cluster.RunCommand("import", directory, "reports/box", "--profile", depositor.Path).ExpectExitCode(0)
 	harness.ExpectListedNames(t, cluster.OpenClient(reader.Path, client.Options{}), client.ListOptions{Prefix: "reports/"}, "reports/box/"+composed+"/menu")
+}
+
+func TestExportKeepsTwinNamesApartInAConvertedDirectory(t *testing.T) {
+	t.Parallel()
+	cluster, directory := testcluster.Start(t, testcluster.Options{PausesRotation: true}), t.TempDir()
+	documents, files := testcluster.Documents{}, testcluster.Documents{}
+	for index := range 10 {
+		for _, form := range []norm.Form{norm.NFC, norm.NFD} {
+			for _, suffix := range []string{"", ".d/file"} {
+				name := form.String(fmt.Sprint(index, "\u00e9", suffix))
+				documents["b/B\u00f6ll/"+name], files[norm.NFD.String("B\u00f6ll/")+name] = []byte(name), []byte(name)
+			}
+		}
+	}
+	cluster.PutDocuments(documents)
+	harness.WriteFileTree(t, directory, files)
+	harness.ExpectTreeSummary(t, cluster.RunCommand("export", "b", directory, "--overwrite", "--json"), 0, harness.TreeSummary{UnchangedCount: len(files)})
+	harness.ExpectFileTree(t, directory, files)
 }
 
 func TestExportWritesNoSecondFileBesideAnotherSpelling(t *testing.T) {

@@ -88,13 +88,19 @@ func (t *Table) MergeStripe(survivor *protocol.SurvivorStripe) {
 		row.Name, row.Attributes, row.Damage = nil, nil, protocol.CodeUnrecovered
 		switch known := t.records.FindObject(row.Label.Object); {
 		case known == nil:
-			t.records.InsertObject(row)
+			insertRecoveredRow(t, s, row)
 		case known.Damage == protocol.CodeUnrecovered && known.Label.Transfer < row.Label.Transfer:
 			t.ledger.Transfers.CancelHandoff(known)
 			t.records.ReplaceCopy(known, row)
 		}
 	}
 	t.updateHealth(s)
+}
+
+// insertRecoveredRow ends the pending outputs of s, because a derivation relies on the absence of a record for each new one.
+func insertRecoveredRow(t *Table, s *Stripe, row protocol.Record) *records.Object {
+	cancelOutputs(t, s)
+	return t.records.InsertObject(row)
 }
 
 // AdoptRow records a parity object that a recovery has found on commit.Holder, and returns CodeOK if that copy is now the recorded one.
@@ -107,7 +113,7 @@ func (t *Table) AdoptRow(label protocol.Label, commit protocol.EpochRecord, acce
 		return protocol.CodeSuperseded
 	}
 	if known == nil {
-		known = t.records.InsertObject(protocol.Record{Label: label})
+		known = insertRecoveredRow(t, s, protocol.Record{Label: label})
 	}
 	t.ledger.Transfers.CancelHandoff(known)
 	t.records.BeginEpoch(known, label, known.Epoch+1, commit)

@@ -35,13 +35,7 @@ func (t *Table) SetPolicy(policy protocol.ParityPolicy) {
 // mayBeEstablished includes a stripe of an earlier generation, which a lost majority may have established.
 // Any other stripe is being dispersed, and owes its members only the protectedMargin on which their writes were confirmed.
 func (g Guard) mayBeEstablished(s *Stripe) bool {
-	return s.IsEstablished || g.IsInherited(s.ID)
-}
-
-// IsInherited reports whether the table has a stripe of that ID from an earlier generation.
-func (g Guard) IsInherited(id protocol.StripeID) bool {
-	s := g.table.FindStripe(id)
-	return s != nil && protocol.Position(s.Created).GetGeneration() < g.table.ledger.GetApplied().GetGeneration()
+	return s.IsEstablished || protocol.Position(s.Created).GetGeneration() < g.table.ledger.GetApplied().GetGeneration()
 }
 
 // getTargetMargin returns what an entry must leave to the members of s.

@@ -262,12 +262,16 @@ func (t *Table) eraseColumn(erased *column) {
 	*erased, t.lastErasure = column{}, t.ledger.GetApplied()
 }
 
-// removeStripe ends a stripe with its pending outputs, its keys and its parity objects.
-func (t *Table) removeStripe(s *Stripe) {
+func cancelOutputs(t *Table, s *Stripe) {
 	if pending := t.ledger.Transfers.FindTransfer(t.derivations[s.ID]); pending != nil {
 		t.ledger.Transfers.CancelOutputs(pending, s.ID)
 	}
 	delete(t.derivations, s.ID)
+}
+
+// removeStripe ends a stripe with its pending outputs, its keys and its parity objects.
+func (t *Table) removeStripe(s *Stripe) {
+	cancelOutputs(t, s)
 	delete(t.blockedSlots, s.ID) // Only a leader takes them.
 	for _, version := range t.staged.byStripe[s] {
 		GetStaging(t).eraseColumn(s, version)
