@@ -5,4 +5,4 @@
 - **Cause:** `export` compared paths byte by byte.
 - **Fix:** A document without a file of its own spelling takes the file of another one, unless that is a document too. The line of the attribute file follows.
 - **Cost:** A few `lstat` calls for each accented name, and a lookup for each converted one. A missing file costs one listing for each converted directory above it: independent testing found that the first fix split a bag between two spellings of its directory.
-- **Test:** `TestExportWritesNoSecondFileBesideAnotherSpelling`; `TestExportKeepsTwinNamesApartInAConvertedDirectory`, since the second fix looked twins up under the directory's local spelling, and so swapped their files.
+- **Test:** `TestExportWritesNoSecondFileBesideAnotherSpelling`; `TestExportKeepsTwinNamesApartInAConvertedDirectory`, since the second fix looked twins up under the directory's local spelling, and so swapped their files; `TestExportFindsItsFilesInADirectoryThatHasBothSpellingsInTheArchive`, since the third looked in only one directory.

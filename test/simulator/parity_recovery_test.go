@@ -245,6 +245,24 @@ func TestClosedGroupRepairsTheStripesOfItsSurvivor(t *testing.T) {
 	})
 }
 
+func TestClosedGroupReplacesAStripeThatHasLostItsRows(t *testing.T) {
+	t.Parallel()
+	runScript(t, raidShape, func(c *cluster) {
+		sleeper := c.closeGroupBesideASleeper(true)
+		members := slices.DeleteFunc(c.listOtherMembers(), func(id protocol.ObjectID) bool { return c.getHolder(id) == sleeper })
+		for _, row := range c.listRows() {
+			if h := c.hostsByID[row.Holder]; h.isRunning() && !c.isWitness(h, 0) {
+				h.destroyHost()
+				c.issueOrder(protocol.Order{Kind: protocol.OrderRevoke, Peers: []protocol.PeerID{row.Holder}})
+			}
+		}
+		members = slices.DeleteFunc(members, func(id protocol.ObjectID) bool { return !c.getHolder(id).isRunning() })
+		c.RunFor(10 * time.Minute)
+		c.assertTrue(len(members) > 0 && c.oracle.groups[0].ledger.GetRecovery().IsClosed(), "%d members remain, expected some in a closed group", len(members))
+		c.assertSurvivesAnyDisk(members...)
+	})
+}
+
 // The survivor has missed the fills of a bulk delete, so only their holders' labels can bring them back.
 func TestSleepersThatWakeInDangerKeepTheRowsThatTheSurvivorHasMissed(t *testing.T) {
 	t.Parallel()

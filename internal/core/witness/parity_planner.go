@@ -128,7 +128,7 @@ func (c leaderContext) runsRebuilds() bool {
 	return c.allowsParity() && (!c.isParityOff() || c.getStripes().GetStripeCount() > 0) && c.leader.IsCurrent() && c.leader.HasAppliedEarlierTerms()
 }
 
-// encodesWhileClosed reports whether a closed group marks missing holders, makes stripes for the documents that lack one, and repairs stripes. It removes and replaces none.
+// encodesWhileClosed reports whether a closed group marks missing holders, and makes, repairs and replaces stripes. It removes none.
 func (c leaderContext) encodesWhileClosed() bool {
 	state := c.leader.GetLedger()
 	return state.GetFormat() >= protocol.FormatTolerance && state.GetRecovery().AwaitsOnlyHolders() && !c.isParityOff() && c.leader.IsCurrent() && c.leader.HasAppliedEarlierTerms()
@@ -238,6 +238,9 @@ func (p *parityPlanner) planWork() {
 	})
 	maps.DeleteFunc(p.wrong, func(id protocol.StripeID, _ bool) bool { return table.FindStripe(id) == nil })
 	group := repairplan.Group{MayCreateStripes: p.canCreateStripes(), CompactsStripes: p.isCompacting, MinMergedCount: p.getMinMergedCount()}
+	if p.wasClosed = p.encodesWhileClosed(); p.wasClosed { // Without removals, merging would only add parity.
+		group.MinMergedCount = 0
+	}
 	group.Stripes = p.listStripes(func(stripe *stripes.Stripe) bool {
 		return group.CompactsStripes || group.MinMergedCount > 0 && repairplan.IsSparse(stripe.Members.CountSlots())
 	})
@@ -253,10 +256,9 @@ func (p *parityPlanner) planWork() {
 	if p.isParityOff() {
 		plan.Jobs = slices.DeleteFunc(plan.Jobs, func(job repairplan.Job) bool { return len(job.Documents) == 0 })
 	}
-	if p.wasClosed = p.encodesWhileClosed(); p.wasClosed {
-		plan = repairplan.Plan{Jobs: slices.DeleteFunc(plan.Jobs, func(job repairplan.Job) bool { return job.Kind == repairplan.JobRestripe })}
+	if !p.wasClosed {
+		p.removeParity(plan)
 	}
-	p.removeParity(plan)
 	p.deriver.replaceJobs(plan.Jobs)
 }
 

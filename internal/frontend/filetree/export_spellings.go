@@ -25,14 +25,54 @@ func (j *exporter) findSpelling(ctx context.Context, relative string) (string, e
 	if err != nil {
 		return relative, err
 	}
-	base, err = j.chooseSpelling(localDirectory, base, func(spelling string) (bool, error) {
-		isDocument, err := j.archive.HasRecord(ctx, j.Prefix+directory+spelling)
-		if client.GetCode(err) == client.CodeInvalid { // The form NFD can exceed the size of a name.
-			return false, nil
+	base, err = j.chooseSpelling(localDirectory, base, func(spelling string) (bool, error) { return j.hasDocument(ctx, directory+spelling) })
+	if err != nil || j.hasEntry(localDirectory+base) {
+		return localDirectory + base, err
+	}
+	return j.findConvertedFile(ctx, relative, localDirectory+base)
+}
+
+// maxTwinLookupCount bounds the lookups of findConvertedFile, whose number doubles with each accented segment.
+const maxTwinLookupCount = 64
+
+// findConvertedFile returns the file of relative in a directory that the archive has under two spellings, or else fallback.
+// Any other document whose name is a spelling of relative may own that file.
+func (j *exporter) findConvertedFile(ctx context.Context, relative, fallback string) (string, error) {
+	spellings := []string{""}
+	for segment := range strings.SplitAfterSeq(relative, "/") {
+		var longer []string
+		for _, parent := range spellings {
+			for _, spelling := range listSpellings(segment) {
+				longer = append(longer, parent+spelling)
+			}
 		}
-		return isDocument, err
-	})
-	return localDirectory + base, err
+		if spellings = longer; len(spellings) > maxTwinLookupCount {
+			return fallback, nil
+		}
+	}
+	index := slices.IndexFunc(spellings, j.hasEntry)
+	if index < 0 {
+		return fallback, nil
+	}
+	for _, spelling := range spellings {
+		if isTwin, err := j.hasDocument(ctx, spelling); err != nil || isTwin && spelling != relative {
+			return fallback, err
+		}
+	}
+	return spellings[index], nil
+}
+
+func (j *exporter) hasEntry(relative string) bool {
+	_, err := j.root.Lstat(filepath.Clean(relative))
+	return err == nil
+}
+
+func (j *exporter) hasDocument(ctx context.Context, relative string) (bool, error) {
+	isDocument, err := j.archive.HasRecord(ctx, j.Prefix+relative)
+	if client.GetCode(err) == client.CodeInvalid { // The form NFD can exceed the size of a name.
+		return false, nil
+	}
+	return isDocument, err
 }
 
 // findDirectorySpelling is findSpelling for a directory, which ends in a slash or is empty. A new file then joins the converted ones.
@@ -56,10 +96,7 @@ func (j *exporter) chooseDirectorySpelling(ctx context.Context, directory string
 
 // chooseSpelling returns the name in localDirectory for the segment base. isStored reports whether a sibling in the archive has a spelling.
 func (j *exporter) chooseSpelling(localDirectory, base string, isStored func(spelling string) (bool, error)) (string, error) {
-	existing := slices.DeleteFunc(listSpellings(base), func(spelling string) bool {
-		_, err := j.root.Lstat(filepath.Clean(localDirectory + spelling))
-		return err != nil
-	})
+	existing := slices.DeleteFunc(listSpellings(base), func(spelling string) bool { return !j.hasEntry(localDirectory + spelling) })
 	if slices.Contains(existing, base) {
 		return base, nil
 	}

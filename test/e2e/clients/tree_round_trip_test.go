@@ -213,6 +213,17 @@ func TestDepositorStoresNoSecondSpellingOfAName(t *testing.T) {
 	harness.ExpectListedNames(t, cluster.OpenClient(reader.Path, client.Options{}), client.ListOptions{Prefix: "reports/"}, "reports/box/"+composed+"/menu")
 }
 
+func TestExportFindsItsFilesInADirectoryThatHasBothSpellingsInTheArchive(t *testing.T) {
+	t.Parallel()
+	cluster, directory := testcluster.Start(t, testcluster.Options{PausesRotation: true}), t.TempDir()
+	converted := norm.NFD.String("B\u00f6ll/")
+	cluster.PutDocuments(testcluster.Documents{"b/B\u00f6ll/old": []byte("old"), "b/" + converted + "new": []byte("new")})
+	files := testcluster.Documents{converted + "old": []byte("old"), converted + "new": []byte("new")}
+	harness.WriteFileTree(t, directory, files)
+	harness.ExpectTreeSummary(t, cluster.RunCommand("export", "b", directory, "--json"), 0, harness.TreeSummary{UnchangedCount: len(files)})
+	harness.ExpectFileTree(t, directory, files)
+}
+
 func TestExportKeepsTwinNamesApartInAConvertedDirectory(t *testing.T) {
 	t.Parallel()
 	cluster, directory := testcluster.Start(t, testcluster.Options{PausesRotation: true}), t.TempDir()
