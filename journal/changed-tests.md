@@ -724,7 +724,7 @@ The last changes of the previous section had no second reader:
 
 ## Stripes and further seeds with parity
 
-Nobody else has checked these changes. [The causes](staged-commit-checks.md#failures-of-further-seeds) have the seeds.
+A second reader found that the lenient ones hide no loss. [The causes](staged-commit-checks.md#failures-of-further-seeds) have the seeds.
 
 | Test | Change | Verdict |
 |---|---|---|
